@@ -1,14 +1,14 @@
-# An empty replica and two damaged peers waited for each other
+# An empty replica with two damaged peers
 
-**Found by** an independent test of the core, run by a model, from reading.
+**Found by** an independent test of the core, run by a model, from reading. **Not reproduced.**
 
-**Symptom.** In simulation: one replica is empty, the others are damaged on different days, and each has a batch that the other must defer. None became ready.
+**Suspicion.** The peers are damaged on different days, and each has a batch that the other must defer. A rebuild may drop such a batch only
+while every peer is ready or damaged, and the empty replica needs an intact peer to become ready.
 
-**Cause.** Neither damaged replica can copy its day, because the other lacks a batch. A rebuild could drop that batch only while every peer was ready or damaged,
-which proves that the site still has it. The empty replica needs an intact peer to become ready.
+**Result.** In simulation the shard recovers. The empty replica folds both batches from the site, and its rows complete each rebuild's union.
+A change that let the rebuild ask the site was built, and removed because the test passes without it.
 
-**Fix.** If a peer runs but is neither ready nor damaged, the rebuild asks the site nodes whether they store the batches. If they do not, the day stays damaged.
+If the site no longer has those batches either, both days stay damaged and the empty replica answers nothing. Each batch then has no intact copy,
+which exceeds the tolerated faults and needs a [restore](../docs/restore.md).
 
-**Cost.** One inventory request to each site node concerned. If the site deletes a released batch between its answer and the fold, the watermark is held with `none of the site nodes ... stores the batches`.
-
-**Test.** `EmptyPeerRepairTest`.
+**Test.** `EmptyPeerRepairTest` covers both cases.

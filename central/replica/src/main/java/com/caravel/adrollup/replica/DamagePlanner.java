@@ -1,7 +1,5 @@
 package com.caravel.adrollup.replica;
 
-import com.caravel.adrollup.log.Inventory;
-import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.DamagedDay;
 import com.caravel.adrollup.store.ImportScope;
@@ -38,8 +36,6 @@ final class DamagePlanner {
 
   /** A peer that lacks the latest batches normally has them within this time. */
   private static final long REBUILD_DELAY_MS = 10_000;
-
-  private static final long INVENTORY_TIMEOUT_MS = 5_000;
 
   /** Days may share a dictionary, so one copy takes several. This bounds its disk space. */
   private static final int MAX_DAYS_PER_COPY = 4;
@@ -175,37 +171,21 @@ final class DamagePlanner {
             Objects.requireNonNull(attempt.source()),
             new ImportScope(ImportScope.Kind.DAYS, dayStartsMs, null));
       }
-      case REBUILD_DAY ->
-          new DayRebuild(
-              context,
-              day,
-              listSources(),
-              this::canFoldAgain,
-              () -> listCompleteSources(day).isEmpty());
+      case REBUILD_DAY -> {
+        // A released batch is on two disks. Unless a peer has lost its disk, the sites therefore
+        // still have each batch that only this replica covers.
+        boolean mayReduceCoverage =
+            peers.stream()
+                .filter(PeerMonitor::isSameShard)
+                .allMatch(peer -> peer.isReady() || peer.isDamaged());
+        yield new DayRebuild(
+            context,
+            day,
+            listSources(),
+            mayReduceCoverage,
+            () -> listCompleteSources(day).isEmpty());
+      }
     };
-  }
-
-  /** Completes with whether batches, which only this replica covers, are in the site logs. */
-  private CompletableFuture<Boolean> canFoldAgain(Coverage batches) {
-    List<PeerMonitor> shardPeers = peers.stream().filter(PeerMonitor::isSameShard).toList();
-    // A released batch is on two disks. Unless a peer has lost its disk, none of these is released.
-    if (shardPeers.stream().allMatch(peer -> peer.isReady() || peer.isDamaged())) {
-      return CompletableFuture.completedFuture(true);
-    } else if (!shardPeers.stream().allMatch(PeerMonitor::isReachable)) {
-      return CompletableFuture.completedFuture(false);
-    }
-    // A peer on an empty disk becomes ready only after this repair.
-    LogClient client = new LogClient(context.environment().rpc());
-    List<CompletableFuture<Coverage>> storedBatches =
-        context.environment().topology().groups().stream()
-            .filter(group -> !batches.filterByGroup(group.name()).isEmpty())
-            .flatMap(group -> group.nodes().stream())
-            .map(nodeName -> client.getInventory(nodeName, INVENTORY_TIMEOUT_MS))
-            .map(call -> call.thenApply(Inventory::stored).exceptionally(_ -> Coverage.EMPTY))
-            .toList();
-    return Futures.collectAll(storedBatches)
-        .thenApply(
-            stored -> stored.stream().reduce(Coverage.EMPTY, Coverage::union).containsAll(batches));
   }
 
   private List<PeerMonitor> listSources() {

@@ -30,7 +30,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,20 +46,19 @@ final class DayRebuild extends Repair {
 
   private final DamagedDay day;
   private final List<PeerMonitor> sources;
-  private final Function<Coverage, CompletableFuture<Boolean>> mayReduceCoverage;
+  private final boolean mayReduceCoverage;
   private final BooleanSupplier isNeeded;
 
   /**
    * Creates a rebuild that stops once isNeeded returns false.
    *
-   * @param mayReduceCoverage whether the given batches, which may have lost rows, are left to be
-   *     folded again
+   * @param mayReduceCoverage whether batches that may have lost rows are left to be folded again
    */
   DayRebuild(
       ReplicaContext context,
       DamagedDay day,
       List<PeerMonitor> sources,
-      Function<Coverage, CompletableFuture<Boolean>> mayReduceCoverage,
+      boolean mayReduceCoverage,
       BooleanSupplier isNeeded) {
     super(
         context,
@@ -176,16 +174,16 @@ final class DayRebuild extends Repair {
     }
     // Nothing is proven if all replicas may have lost the same rows. The files then stay as they
     // are.
-    boolean hasProof = comparable.equals(reports) && !proven.isEmpty();
+    ImportScope scope =
+        ImportScope.ofDay(
+            mayReduceCoverage && comparable.equals(reports) && !proven.isEmpty()
+                ? ImportScope.Kind.INCOMPLETE_DAYS
+                : ImportScope.Kind.DAYS,
+            day.dayStartMs());
     return union
         .fold(List.of(), proven, Map.of())
         .thenCompose(_ -> union.flush())
-        .thenCompose(_ -> mayReduceCoverage.apply(day.coverage().difference(proven)))
-        .thenApply(
-            allowed ->
-                allowed && hasProof ? ImportScope.Kind.INCOMPLETE_DAYS : ImportScope.Kind.DAYS)
-        .thenCompose(
-            kind -> importFiles(union.pinFiles(), ImportScope.ofDay(kind, day.dayStartMs())));
+        .thenCompose(_ -> importFiles(union.pinFiles(), scope));
   }
 
   private CompletableFuture<Result> importFiles(FileSnapshot files, ImportScope scope) {
