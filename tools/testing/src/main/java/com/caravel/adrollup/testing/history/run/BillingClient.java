@@ -1,5 +1,6 @@
 package com.caravel.adrollup.testing.history.run;
 
+import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
