@@ -8,7 +8,8 @@
 
 **Fix.** A candidate reports when its clock is over 5 s behind both site clocks of its checkpoint. Among candidates with equal connectivity, replicas prefer the others.
 The minimum stays, because it protects against fast clocks.
+The slow node's own replica still has no current watermark, so a coordinator no longer repeats a slow call on a replica that is over `max_lag` behind.
 
 **Cost.** While a whole site is fast, or all candidates are slow, three nodes poll that site instead of one.
 
-**Test.** `MirroringTest.replicasLeaveAMirrorWhileItsClockIsSlow`.
+**Tests.** `MirroringTest.replicasLeaveAMirrorWhileItsClockIsSlow`, `CoordinatorTest.slowCallIsNotRepeatedOnAStaleReplica`.

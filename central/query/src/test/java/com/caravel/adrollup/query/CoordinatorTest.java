@@ -94,6 +94,19 @@ class CoordinatorTest {
   }
 
   @Test
+  void slowCallIsNotRepeatedOnAStaleReplica() {
+    String preferredNode = runSmallQuery().getNodeName();
+    for (String peer :
+        simulation.getTopology().getShardOfNode(preferredNode).getPeers(preferredNode)) {
+      cluster.getNode(peer).lagMsByGroup.put("west", 60_000L);
+    }
+    simulation.runFor(3_000);
+    cluster.getNode(preferredNode).delayThreads(1_000);
+
+    assertThat(runSmallQuery().completeness().status()).isEqualTo(Completeness.Status.COMPLETE);
+  }
+
+  @Test
   void minWatermarkWaitsBrieflyWithoutScanning() {
     long minWatermarkMs = simulation.getTimeMs() + 2_000;
     Answer answer = simulation.await(runWithMinWatermark(minWatermarkMs));

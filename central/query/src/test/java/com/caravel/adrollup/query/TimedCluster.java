@@ -104,6 +104,10 @@ final class TimedCluster {
       return 0;
     }
 
+    void delayThreads(long delayMs) {
+      Arrays.fill(threadFreeTimesMs, environment.clock().getMonotonicMs() + delayMs);
+    }
+
     private CompletableFuture<Boolean> runPass(
         int costMs, Cancellation cancellation, JobControl control) {
       return control

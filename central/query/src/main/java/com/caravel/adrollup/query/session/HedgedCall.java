@@ -1,6 +1,7 @@
 package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.query.admission.AdmissionErrors;
 import com.caravel.adrollup.query.admission.SessionOptions;
@@ -127,6 +128,7 @@ final class HedgedCall<R> {
     if (attempts.stream().allMatch(HedgedCall::isUnresponsive)
         || (attempts.size() == 1
             && isSlow(attempts.getFirst())
+            && !isStale(candidates.element(), attempts.getFirst().getNode())
             && manager.getSelector().tryAcquireHedge())) {
       manager.countHedge();
       startAttempt();
@@ -140,6 +142,12 @@ final class HedgedCall<R> {
 
   private static boolean isSlow(ReplicaSession attempt) {
     return !attempt.isLarge() && attempt.getRunningTimeMs() > SMALL_TASK_DELAY_MS;
+  }
+
+  /** Returns whether candidate is so far behind current that its answer would be partial. */
+  private boolean isStale(NodeMonitor candidate, NodeMonitor current) {
+    return candidate.computeLagMs(current)
+        > manager.getEnvironment().settings().getMillis(CommonSettings.MAX_LAG);
   }
 
   private void stopAttempts() {
