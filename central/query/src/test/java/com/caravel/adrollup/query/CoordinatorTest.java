@@ -25,6 +25,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CoordinatorTest {
   /** A replica of the second shard, so that it calls the first shard's replicas remotely. */
@@ -104,6 +105,23 @@ class CoordinatorTest {
     cluster.getNode(preferredNode).delayThreads(1_000);
 
     assertThat(runSmallQuery().completeness().status()).isEqualTo(Completeness.Status.COMPLETE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A replica that misses a probe loses to a stale one",
+      withExceptions = AssertionError.class)
+  void shortPauseOfTheCurrentReplicasCausesNoPartialAnswer() {
+    cluster.getNode("central-1").lagMsByGroup.put("west", 3_600_000L);
+    assertThat(runSmallQuery().getNodeName()).isNotEqualTo("central-1");
+    List<String> currentNodes = List.of("central-2", "central-3");
+    currentNodes.forEach(name -> simulation.getMachine(name).setPaused(true));
+    var answer = cluster.runQuery(COORDINATOR, ADVERTISER, 2);
+    simulation.runFor(700);
+    currentNodes.forEach(name -> simulation.getMachine(name).setPaused(false));
+
+    assertThat(simulation.await(answer).completeness().status())
+        .isEqualTo(Completeness.Status.COMPLETE);
   }
 
   @Test
