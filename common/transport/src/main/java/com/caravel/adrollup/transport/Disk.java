@@ -12,6 +12,9 @@ import java.util.List;
  * a file survives it after {@link #syncDirectory} of the file's directory.
  */
 public interface Disk {
+  /** The {@link #getWriteDelayMs} above which a disk counts as stalled. */
+  long STALL_TIMEOUT_MS = 10_000;
+
   /** Creates an empty file, replacing any file at path. */
   DiskFile create(String path) throws IOException;
 
@@ -54,6 +57,16 @@ public interface Disk {
   long getUsableBytes() throws IOException;
 
   long getTotalBytes() throws IOException;
+
+  /**
+   * Returns the longest time by which a pending write exceeds what its size explains, or 0. Does
+   * not block.
+   */
+  long getWriteDelayMs();
+
+  default boolean isStalled() {
+    return getWriteDelayMs() > STALL_TIMEOUT_MS;
+  }
 
   default byte[] readAll(String path) throws IOException {
     try (DiskFile file = open(path)) {

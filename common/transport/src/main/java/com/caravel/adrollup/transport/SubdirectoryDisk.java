@@ -66,6 +66,11 @@ public record SubdirectoryDisk(Disk parent, String root) implements Disk {
     return parent.getTotalBytes();
   }
 
+  @Override
+  public long getWriteDelayMs() {
+    return parent.getWriteDelayMs();
+  }
+
   private String resolvePath(String path) {
     return path.isEmpty() ? root : root + "/" + path;
   }

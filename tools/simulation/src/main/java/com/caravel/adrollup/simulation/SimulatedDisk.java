@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ public final class SimulatedDisk implements Disk {
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final Set<String> directories = new TreeSet<>(List.of(""));
   private final List<EntryChange> unsyncedChanges = new ArrayList<>();
+  private volatile LongSupplier writeDelaySupplier = () -> 0;
   private final List<SimulatedFile> filesWithDamagedInode = new ArrayList<>();
   private long totalBytes = DEFAULT_TOTAL_BYTES;
   private long readBytes;
@@ -255,6 +257,15 @@ public final class SimulatedDisk implements Disk {
   public synchronized long getUsableBytes() {
     return Math.max(
         0, totalBytes - files.values().stream().mapToLong(SimulatedFile::getSize).sum());
+  }
+
+  @Override
+  public long getWriteDelayMs() {
+    return writeDelaySupplier.getAsLong();
+  }
+
+  void setWriteDelaySupplier(LongSupplier writeDelaySupplier) {
+    this.writeDelaySupplier = writeDelaySupplier;
   }
 
   @Override

@@ -29,6 +29,7 @@ final class SimulatedProcess implements EventLoop {
   private boolean paused;
   private final List<Runnable> stalledDiskTasks = new ArrayList<>();
   private boolean diskStalled;
+  private long firstStalledTaskMs;
 
   SimulatedProcess(
       Scheduler scheduler,
@@ -107,11 +108,18 @@ final class SimulatedProcess implements EventLoop {
     stalledDiskTasks.clear();
   }
 
+  long getDiskDelayMs() {
+    return stalledDiskTasks.isEmpty() ? 0 : scheduler.getTimeMs() - firstStalledTaskMs;
+  }
+
   private void startWorkerTask(WorkerPool pool, Runnable task) {
     schedule(
         drawDelayMs(),
         () -> {
           if (diskStalled && pool == WorkerPool.DISK) {
+            if (stalledDiskTasks.isEmpty()) {
+              firstStalledTaskMs = scheduler.getTimeMs();
+            }
             stalledDiskTasks.add(task);
           } else {
             task.run();
