@@ -25,7 +25,7 @@ public final class StoreSettings {
       Setting.ofBytes(
           "store_dictionary_size",
           "0B",
-          "Off-heap size at which a replica starts a new dictionary; 0 derives it from the heap size.");
+          "Off-heap size at which a replica starts a new dictionary; 0 means the maximum, an eighth of the heap size.");
   public static final Setting<Integer> ROLLUP_MIN_ROWS =
       Setting.ofInt(
           "store_rollup_min_rows",

@@ -30,11 +30,19 @@ record StoreLimits(
   private static final int MAX_ROWS = 100_000_000;
   private static final long MAX_DICTIONARY_BYTES = 8L << 30;
 
+  /**
+   * Keeps generations within half of direct memory, whose limit is the heap size. Buffers grow by
+   * half, so an ended generation takes up to 1.5 times dictionaryBytes until it is converted, and
+   * the live one up to 2.5 times while it copies a buffer.
+   */
+  private static final int DICTIONARY_HEAP_DIVISOR = 8;
+
   /** Creates the limits of a store whose own and pinned memtables may take memtableBytes. */
   static StoreLimits fromSettings(Settings settings, long memtableBytes) {
     long heapBytes = Runtime.getRuntime().maxMemory();
     int memtableRows = settings.get(StoreSettings.MEMTABLE_ROWS);
     long dictionaryBytes = settings.get(StoreSettings.DICTIONARY_SIZE);
+    long maxDictionaryBytes = Math.min(heapBytes / DICTIONARY_HEAP_DIVISOR, MAX_DICTIONARY_BYTES);
     int heapLimitedRows =
         Math.clamp(
             MemtablePins.getMaxMemtableBytes(memtableBytes) / HEAP_BYTES_PER_MEMTABLE_ROW,
@@ -46,7 +54,7 @@ record StoreLimits(
         Math.max(1, settings.get(StoreSettings.FLUSH_INTERVAL).toMillis()),
         flushRows,
         Math.clamp(heapLimitedRows, flushRows, MAX_MEMTABLE_GROWTH * flushRows),
-        Math.min(dictionaryBytes > 0 ? dictionaryBytes : heapBytes / 3, MAX_DICTIONARY_BYTES),
+        dictionaryBytes > 0 ? Math.min(dictionaryBytes, maxDictionaryBytes) : maxDictionaryBytes,
         Math.min(MemoryBudget.COMPACTION.getBytes() / Compactor.MAX_RUNNING_JOBS, 512 << 20),
         new CompactionPolicy(
             Math.clamp(settings.get(StoreSettings.SEGMENT_ROWS).longValue(), 2, MAX_ROWS),

@@ -33,7 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Exports the rows of a view by merging its segments and memtables, one day at a time. */
 final class ViewExport implements RowExport {
-  private static final long MAX_REUSED_OVERLAY_BYTES = 64 << 20;
+  /** The direct memory above which the overlay is replaced before the next block. */
+  private static final long MAX_REUSED_OVERLAY_BYTES =
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 128);
 
   private static final long MAX_BATCH_BYTES = 12 << 20;
   private static final int MAX_FILTERED_BLOCK_COUNT = 128;
@@ -58,7 +60,7 @@ final class ViewExport implements RowExport {
   private @Nullable Dictionary overlay;
 
   private record AdvertiserRows(
-      long advertiser, Dictionary dictionary, RowDifference rows, RowBuffer block) {}
+      long advertiser, Dictionary baseDictionary, RowDifference rows, RowBuffer block) {}
 
   ViewExport(
       StoreView view, ExportRequest request, BodySelection selection, @Nullable RowFilter filter) {
@@ -112,14 +114,14 @@ final class ViewExport implements RowExport {
     for (AdvertiserRows source = export.readBlock(Table.BLOCK_ROW_COUNT);
         source != null;
         source = export.readBlock(Table.BLOCK_ROW_COUNT)) {
-      hashes.hashRows(source.block(), source.advertiser(), source.dictionary());
+      hashes.hashRows(source.block(), source.advertiser(), source.rows().getDictionary());
       visitor.accept(hashes);
     }
   }
 
   /** Reads the next rows into the block of the result, which is null after the last row. */
   private @Nullable AdvertiserRows readBlock(int maxRowCount) {
-    while (current == null || !current.rows().readRows(current.block(), maxRowCount)) {
+    while (current == null || !readRows(current, maxRowCount)) {
       if (!startNextWindow()) {
         return null;
       }
@@ -127,17 +129,26 @@ final class ViewExport implements RowExport {
     return current;
   }
 
+  private boolean readRows(AdvertiserRows source, int maxRowCount) {
+    Dictionary dictionary = source.rows().getDictionary();
+    if (dictionary == overlay && dictionary.getMemoryBytes() > MAX_REUSED_OVERLAY_BYTES) {
+      overlay = source.baseDictionary().createOverlay();
+      source.rows().setDictionary(overlay);
+    }
+    return source.rows().readRows(source.block(), maxRowCount);
+  }
+
   private void addBlock(AdvertiserRows source) {
     RowBuffer block = source.block();
     if (filter != null
-        && (codedFilter == null || codedFilter.getDictionary() != source.dictionary())) {
-      codedFilter = new CodedRowFilter(filter, source.dictionary());
+        && (codedFilter == null || codedFilter.getDictionary() != source.rows().getDictionary())) {
+      codedFilter = new CodedRowFilter(filter, source.rows().getDictionary());
     }
 
     for (int row = 0; row < block.getRowCount(); row++) {
       if (RowCodec.isInHashRange(block, row, source.advertiser(), request.hashRange())
           && (codedFilter == null || codedFilter.acceptsRow(block, row, source.advertiser()))) {
-        RowCodec.decodeRow(block, row, source.dictionary(), builder);
+        RowCodec.decodeRow(block, row, source.rows().getDictionary(), builder);
       }
     }
   }
@@ -152,34 +163,36 @@ final class ViewExport implements RowExport {
     }
     List<RowRun> runs = windows.next();
     long advertiser = runs.getFirst().getAdvertiser();
-    Dictionary dictionary = selectDictionary(runs);
+    Dictionary baseDictionary = selectBaseDictionary(runs);
+    Dictionary dictionary = selectDictionary(runs, baseDictionary);
     List<RowRun> retractions = RowRun.selectRuns(runs, Sections::isRetraction);
     List<RowRun> rows = RowRun.selectRuns(runs, id -> !Sections.isRetraction(id));
     int idWordCount = RowRun.getMaxIdWordCount(runs);
     current =
         new AdvertiserRows(
             advertiser,
-            dictionary,
+            baseDictionary,
             new RowDifference(
                 rows, retractions, RowDifference.Part.ALL, advertiser, dictionary, idWordCount),
             new RowBuffer(idWordCount, 0));
     return true;
   }
 
-  /** Returns a dictionary for all of runs, in which most rows keep their codes. */
-  private Dictionary selectDictionary(List<RowRun> runs) {
+  /** Returns the dictionary that has the most rows of runs. */
+  private static Dictionary selectBaseDictionary(List<RowRun> runs) {
     Map<Dictionary, Long> rowCounts = new LinkedHashMap<>();
     runs.forEach(
         run -> rowCounts.merge(run.source().getDictionary(), (long) run.getRowCount(), Long::sum));
-    Dictionary largest =
-        Collections.max(rowCounts.entrySet(), Map.Entry.comparingByValue()).getKey();
-    if (rowCounts.size() == 1) {
-      return largest;
+    return Collections.max(rowCounts.entrySet(), Map.Entry.comparingByValue()).getKey();
+  }
+
+  /** Returns a dictionary for all of runs that keeps the codes of baseDictionary. */
+  private Dictionary selectDictionary(List<RowRun> runs, Dictionary baseDictionary) {
+    if (runs.stream().allMatch(run -> run.source().getDictionary() == baseDictionary)) {
+      return baseDictionary;
     }
-    if (overlay == null
-        || !overlay.keepsCodesOf(largest)
-        || overlay.getMemoryBytes() > MAX_REUSED_OVERLAY_BYTES) {
-      overlay = largest.createOverlay();
+    if (overlay == null || !overlay.keepsCodesOf(baseDictionary)) {
+      overlay = baseDictionary.createOverlay();
     }
     return overlay;
   }

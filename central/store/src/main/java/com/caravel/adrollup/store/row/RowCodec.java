@@ -116,14 +116,19 @@ public final class RowCodec {
 
   /** Replaces the codes of all rows by those of target, adding the tuples that it lacks. */
   public static void recodeRows(RowBuffer rows, Dictionary source, Dictionary target) {
+    recodeRows(rows, 0, source, target);
+  }
+
+  /** Recodes only the rows from startRow on. */
+  static void recodeRows(RowBuffer rows, int startRow, Dictionary source, Dictionary target) {
     if (target.keepsCodesOf(source)) {
       return;
     }
-    for (int row = 0; row < rows.getRowCount(); row++) {
+    for (int row = startRow; row < rows.getRowCount(); row++) {
       rows.setReasonCode(row, target.internReason(source.getReason(rows.getReasonCode(row))));
     }
     for (DimensionGroup group : DimensionGroup.ALL) {
-      for (int row = 0; row < rows.getRowCount(); row++) {
+      for (int row = startRow; row < rows.getRowCount(); row++) {
         byte[] tuple = source.getGroup(group).getTuple(rows.getTupleCode(row, group.getIndex()));
         rows.setTupleCode(row, group.getIndex(), target.getGroup(group).internTuple(tuple));
       }

@@ -76,6 +76,17 @@ public final class RowDifference {
     return target.getRowCount() > 0;
   }
 
+  /** Sets the dictionary whose codes the rows of later reads have. */
+  public void setDictionary(Dictionary dictionary) {
+    RowCodec.recodeRows(pendingRows, rows.getDictionary(), dictionary);
+    rows.setDictionary(dictionary);
+    subtractedRows.setDictionary(dictionary);
+  }
+
+  public Dictionary getDictionary() {
+    return rows.getDictionary();
+  }
+
   /** Returns whether a part other than ALL has met a paired row so far. */
   public boolean hasFoundPairs() {
     return foundPairs;

@@ -7,7 +7,7 @@ import java.util.PriorityQueue;
 
 /** Merges runs of one advertiser in sort key order, holding one block of each. Not thread-safe. */
 final class RunMerger {
-  /** The unread rows of one run. */
+  /** The unread rows of one run, with the codes of its own dictionary. */
   private final class Cursor {
     final RowRun run;
     final RowBuffer rows;
@@ -33,7 +33,6 @@ final class RunMerger {
           return false;
         }
         run.source().readRows(nextSourceRow, readCount, rows);
-        RowCodec.recodeRows(rows, run.source().getDictionary(), dictionary);
         nextSourceRow += readCount;
         position = 0;
       }
@@ -45,7 +44,7 @@ final class RunMerger {
   private final PriorityQueue<Cursor> cursors =
       new PriorityQueue<>((first, second) -> Long.compare(first.key, second.key));
   private final long advertiser;
-  private final Dictionary dictionary;
+  private Dictionary dictionary;
 
   /** Merges runs into rows whose codes belong to dictionary. */
   RunMerger(List<RowRun> runs, long advertiser, Dictionary dictionary, int idWordCount) {
@@ -54,6 +53,15 @@ final class RunMerger {
     for (RowRun run : runs) {
       advanceCursor(new Cursor(run, idWordCount), 0);
     }
+  }
+
+  /** Sets the dictionary whose codes the rows of later transfers have. */
+  void setDictionary(Dictionary dictionary) {
+    this.dictionary = dictionary;
+  }
+
+  Dictionary getDictionary() {
+    return dictionary;
   }
 
   boolean hasRows() {
@@ -76,6 +84,8 @@ final class RunMerger {
       count++;
     }
     target.appendRows(cursor.rows, cursor.position, count);
+    RowCodec.recodeRows(
+        target, target.getRowCount() - count, cursor.run.source().getDictionary(), dictionary);
     advanceCursor(cursor, count);
   }
 

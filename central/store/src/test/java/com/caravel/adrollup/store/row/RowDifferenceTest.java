@@ -2,6 +2,10 @@ package com.caravel.adrollup.store.row;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.event.Tuples;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -63,5 +67,37 @@ class RowDifferenceTest {
     assertThat(rows.getRowCount()).isOne();
     rows.readColumn(RowBuffer.COST_WORD, 0, 1, costs, 0);
     assertThat(costs).containsExactly(0);
+  }
+
+  @Test
+  void recodesPendingRowsWhenTheDictionaryChanges() {
+    Bodies bodies = new Bodies(new Dictionary());
+    Dictionary target = new Dictionary();
+    internTuples(bodies.dictionary(), "expected");
+    internTuples(target, "other");
+    RowDifference difference =
+        new RowDifference(
+            List.of(new RowRun(bodies, 0, 0, 3)),
+            List.of(new RowRun(bodies, 1, 0, 1)),
+            RowDifference.Part.ALL,
+            1,
+            bodies.dictionary(),
+            ID_WORD_COUNT);
+    RowBuffer rows = new RowBuffer(ID_WORD_COUNT, 1);
+    assertThat(difference.readRows(rows, 1)).isTrue();
+
+    difference.setDictionary(target);
+
+    assertThat(difference.readRows(rows, 1)).isTrue();
+    DimensionGroup group = DimensionGroup.INVENTORY;
+    assertThat(target.getGroup(group).getTuple(rows.getTupleCode(0, group.getIndex())))
+        .isEqualTo(bodies.dictionary().getGroup(group).getTuple(0));
+  }
+
+  private static void internTuples(Dictionary dictionary, String publisher) {
+    Event event = Event.builder("e", 0, EventType.CLICK, 1).setPublisher(publisher).build();
+    for (DimensionGroup group : DimensionGroup.ALL) {
+      dictionary.getGroup(group).internTuple(Tuples.encode(event, group));
+    }
   }
 }
