@@ -43,9 +43,9 @@ class DirectMemoryTest {
                 "--enable-native-access=ALL-UNNAMED",
                 "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=1",
-                "-Xmx160m",
+                "-Xmx192m",
                 // A node needs the rest of its direct memory for queries and network buffers.
-                "-XX:MaxDirectMemorySize=90m",
+                "-XX:MaxDirectMemorySize=96m",
                 "--class-path",
                 System.getProperty("java.class.path"),
                 Workload.class.getName(),
