@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,19 +29,24 @@ final class ClockCorrections {
   private static final int MAX_RANGE_COUNT = 32;
   private static final long BOOT_TIME_TOLERANCE_MS = 1_000;
 
-  /** The file's contents. Version 1 has no bootTime. */
-  record State(List<TimeRange> ranges, @Nullable BootTime bootTime) {
-    static final State EMPTY = new State(List.of(), null);
+  /** The file's contents. Version 1 has only ranges. */
+  record State(
+      List<TimeRange> ranges,
+      @Nullable BootTime bootTime,
+      @Nullable Map<String, Long> confirmedWatermarksMs) {
+    static final State EMPTY = new State(List.of(), null, null);
   }
 
   private final StateFileWriter<State> writer;
   private List<TimeRange> ranges;
   private @Nullable BootTime bootTime;
+  private Map<String, Long> confirmedWatermarksMs;
 
   ClockCorrections(NodeEnvironment environment, State stored) {
     writer = new StateFileWriter<>(environment, FILE);
     ranges = List.copyOf(stored.ranges());
     bootTime = stored.bootTime();
+    confirmedWatermarksMs = Objects.requireNonNullElse(stored.confirmedWatermarksMs(), Map.of());
   }
 
   /** Blocks. */
@@ -53,7 +60,7 @@ final class ClockCorrections {
   }
 
   /**
-   * Returns how far the wall clock has been set back since the last {@link #recordBootTime}, which
+   * Returns how far the wall clock has been set back since the last {@link #recordBootState}, which
    * may be that of an earlier process. Returns 0 after a reboot.
    */
   long computeBackwardStepMs(@Nullable BootTime current) {
@@ -62,15 +69,35 @@ final class ClockCorrections {
         : Math.max(0, bootTime.wallTimeMs() - current.wallTimeMs());
   }
 
-  /** Stores current if it has changed. Call it after adding the ranges of that change. */
-  void recordBootTime(@Nullable BootTime current) {
-    if (current != null
-        && (bootTime == null
-            || !bootTime.bootId().equals(current.bootId())
-            || Math.abs(bootTime.wallTimeMs() - current.wallTimeMs()) > BOOT_TIME_TOLERANCE_MS)) {
-      bootTime = current;
-      writer.writeValue(new State(ranges, bootTime));
+  /**
+   * Returns the confirmed watermarks of the last {@link #recordBootState}, by group. Returns none
+   * if the wall clock may have been corrected since, as after a reboot.
+   */
+  Map<String, Long> getConfirmedWatermarksMs(@Nullable BootTime current) {
+    return current != null && matchesBootTime(current) ? confirmedWatermarksMs : Map.of();
+  }
+
+  /**
+   * Stores current, and the watermarks of confirmedMsByGroup that are inside a range, if either has
+   * changed. Call it after adding the ranges of that change.
+   */
+  void recordBootState(@Nullable BootTime current, Map<String, Long> confirmedMsByGroup) {
+    if (current == null) {
+      return;
     }
+    Map<String, Long> watermarksMs = new TreeMap<>(confirmedMsByGroup);
+    watermarksMs.values().removeIf(timeMs -> !containsTime(ranges, timeMs));
+    if (!matchesBootTime(current) || !watermarksMs.equals(confirmedWatermarksMs)) {
+      bootTime = current;
+      confirmedWatermarksMs = watermarksMs;
+      writer.writeValue(new State(ranges, bootTime, confirmedWatermarksMs));
+    }
+  }
+
+  private boolean matchesBootTime(BootTime current) {
+    return bootTime != null
+        && bootTime.bootId().equals(current.bootId())
+        && Math.abs(bootTime.wallTimeMs() - current.wallTimeMs()) <= BOOT_TIME_TOLERANCE_MS;
   }
 
   static boolean containsTime(List<TimeRange> ranges, long timeMs) {
@@ -100,7 +127,7 @@ final class ClockCorrections {
       return false;
     }
     ranges = List.copyOf(merged);
-    writer.writeValue(new State(ranges, bootTime));
+    writer.writeValue(new State(ranges, bootTime, confirmedWatermarksMs));
     return true;
   }
 

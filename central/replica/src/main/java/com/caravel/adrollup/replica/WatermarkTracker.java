@@ -24,7 +24,7 @@ final class WatermarkTracker {
   private final ReplicaContext context;
   private final ClockCorrections corrections;
   private final CheckpointClocks checkpointClocks;
-  // The watermarks from checkpoints that arrived after the start and after the last clock
+  // The watermarks from checkpoints that arrived after the boot and after the last clock
   // correction.
   private final Map<String, Long> confirmedMsByGroup = new HashMap<>();
   private final NavigableMap<String, PendingCheckpoints> pendingByGroup = new TreeMap<>();
@@ -40,6 +40,7 @@ final class WatermarkTracker {
     lastMonotonicMs = context.getNowMs();
     Clock clock = context.environment().clock();
     checkpointClocks = new CheckpointClocks(clock);
+    confirmedMsByGroup.putAll(corrections.getConfirmedWatermarksMs(clock.getBootTime()));
     long previousClockMs = lastWallTimeMs + corrections.computeBackwardStepMs(clock.getBootTime());
     context
         .store()
@@ -47,7 +48,10 @@ final class WatermarkTracker {
         .forEach(
             (group, timeMs) ->
                 checkpointClocks.recordCheckpoint(
-                    group, timeMs, Math.max(timeMs, previousClockMs), false));
+                    group,
+                    timeMs,
+                    Math.max(timeMs, previousClockMs),
+                    timeMs <= confirmedMsByGroup.getOrDefault(group, Long.MIN_VALUE)));
   }
 
   /**
@@ -79,7 +83,8 @@ final class WatermarkTracker {
    */
   long limitWatermarkMs(String group, long watermarkMs) {
     long wallTimeMs = getWallTimeMs();
-    if (checkpointClocks.isMeasured(group) || CommonSettings.isInFuture(watermarkMs, wallTimeMs)) {
+    if (checkpointClocks.isAgeKnown(group, watermarkMs)
+        || CommonSettings.isInFuture(watermarkMs, wallTimeMs)) {
       return watermarkMs;
     }
     long maxLagMs = context.environment().settings().getMillis(CommonSettings.MAX_LAG);
@@ -130,7 +135,13 @@ final class WatermarkTracker {
     BootTime bootTime = context.environment().clock().getBootTime();
     detectCorrection();
     checkpointClocks.readClocksMs().forEach(this::detectFastCheckpointClock);
-    corrections.recordBootTime(bootTime);
+    // The next process reports these as measured, so that a peer with a corrected clock refuses
+    // them.
+    Map<String, Long> measuredMsByGroup = new HashMap<>(confirmedMsByGroup);
+    measuredMsByGroup
+        .entrySet()
+        .removeIf(entry -> !checkpointClocks.isAgeKnown(entry.getKey(), entry.getValue()));
+    corrections.recordBootState(bootTime, measuredMsByGroup);
     pendingByGroup.values().forEach(pending -> pending.removeFutureCheckpoints(getWallTimeMs()));
     if (lastDiscard.isDone()) {
       lastDiscard = context.store().discardWatermarks(createDiscardCondition());

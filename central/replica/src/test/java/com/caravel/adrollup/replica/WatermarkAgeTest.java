@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The watermarks that answers state while a site is cut off and wall clocks are wrong. */
 class WatermarkAgeTest {
@@ -107,6 +108,123 @@ class WatermarkAgeTest {
     }
 
     assertThat(fixture.centralNodes).map(this::readStatedWatermarkMs).containsOnly(watermarkMs);
+  }
+
+  @Test
+  void shardRestartAfterOneSlowClockKeepsTheWatermark() {
+    long watermarkMs = cutLinkAndReadWatermarkMs();
+    stepOneClockBack();
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      killCentralNodes();
+      assertWatermarkAfterStart(watermarkMs);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A reboot invalidates the confirmation of a watermark inside a correction range",
+      withExceptions = AssertionError.class)
+  void shardRebootAfterOneSlowClockKeepsTheWatermark() {
+    long watermarkMs = cutLinkAndReadWatermarkMs();
+    stepOneClockBack();
+
+    fixture.centralNodes.forEach(nodeName -> simulation.getMachine(nodeName).cutPower());
+
+    assertWatermarkAfterStart(watermarkMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storedConfirmationDoesNotSurviveAClockCorrection(boolean reboots) {
+    long cutTimeMs = cutLinkUnderFastClocks();
+    setClockOffsets(List.of("central-1"), 0);
+    simulation.runFor(10_000);
+    if (reboots) {
+      fixture.centralNodes.forEach(nodeName -> simulation.getMachine(nodeName).cutPower());
+    } else {
+      killCentralNodes();
+    }
+    setClockOffsets(fixture.centralNodes, 0);
+    simulation.skipTime(2 * HOUR_MS);
+
+    fixture.centralNodes.forEach(fixture::startNode);
+    simulation.runFor(10_000);
+
+    assertNoWatermarkAfter(cutTimeMs);
+  }
+
+  @Test
+  void restartedReplicaWithAFastClockPassesNoWatermarkToCorrectedPeers() {
+    long cutTimeMs = cutLinkUnderFastClocks();
+    simulation.skipTime(2 * HOUR_MS);
+    setClockOffsets(List.of("central-1", "central-2"), 0);
+    simulation.runFor(10_000);
+    fixture.startNode("central-3");
+    simulation.runFor(10_000);
+
+    setClockOffsets(fixture.centralNodes, 0);
+    simulation.runFor(10_000);
+
+    assertNoWatermarkAfter(cutTimeMs);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No checkpoint confirms a stored watermark during a cut",
+      withExceptions = AssertionError.class)
+  void oneSlowClockAfterAShardRestartKeepsTheWatermark() {
+    long watermarkMs = cutLinkAndReadWatermarkMs();
+    killCentralNodes();
+    fixture.centralNodes.forEach(fixture::startNode);
+    simulation.runFor(10_000);
+
+    stepOneClockBack();
+
+    assertThat(fixture.centralNodes).map(this::readStatedWatermarkMs).containsOnly(watermarkMs);
+  }
+
+  @Test
+  void unfoldedCheckpointDoesNotMakeAStoredWatermarkLookRecent() {
+    fixture.writeFor(5_000);
+    simulation.runFor(3_000);
+    fixture.centralNodes.forEach(nodeName -> simulation.getMachine(nodeName).cutPower());
+    fixture.writeFor(20_000);
+    simulation.runFor(40_000);
+    fixture.setBandwidth(50_000);
+
+    setClockOffsets(fixture.centralNodes, -60_000);
+    fixture.centralNodes.forEach(fixture::startNode);
+    simulation.runFor(3_000);
+
+    for (int second = 0; second < 15; second++) {
+      assertThat(
+              simulation.getMachine("central-1").getWallTimeMs()
+                  - readStatedWatermarkMs("central-1"))
+          .isGreaterThan(MAX_LAG_MS);
+      simulation.runFor(1_000);
+    }
+  }
+
+  private long cutLinkAndReadWatermarkMs() {
+    fixture.writeFor(5_000);
+    fixture.setLinkCut(true);
+    simulation.runFor(30_000);
+    return readStatedWatermarkMs("central-1");
+  }
+
+  /** Makes the clock of central-1 10 s slow for 4 s. */
+  private void stepOneClockBack() {
+    for (long offsetMs : List.of(-10_000L, 0L)) {
+      setClockOffsets(List.of("central-1"), offsetMs);
+      simulation.runFor(4_000);
+    }
+  }
+
+  private void assertWatermarkAfterStart(long expectedMs) {
+    fixture.centralNodes.forEach(fixture::startNode);
+    simulation.runFor(10_000);
+    assertThat(fixture.centralNodes).map(this::readStatedWatermarkMs).containsOnly(expectedMs);
   }
 
   /** Returns the true time of the cut. */
