@@ -1,13 +1,11 @@
-# Slow clocks hid `partial` while a rebooted shard replayed a backlog
+# Open: slow clocks hide `partial` while a rebooted shard replays a backlog
 
 **Found by** an independent test of the core, run by a model.
 
 **Symptom.** A shard rebooted with clocks that were slow by its downtime. For some seconds, answers were `current` without events that had been acknowledged a minute earlier.
 
-**Cause.** The arrival of a checkpoint of known age marked the whole group as measured. Answers then stated the stored watermark, whose age was still unknown, until that checkpoint was folded.
+**Suspected cause.** The arrival of a checkpoint of known age marks the whole group as measured. Answers then state the stored watermark, whose age is still unknown, until that checkpoint is folded.
 
-**Fix.** A watermark has a known age only if it is no earlier than the first measured checkpoint.
+**Failed attempt.** Treating a watermark's age as known only if it is no earlier than the first measured checkpoint removed the symptom neither in the simulator nor on real processes. The reason is unknown.
 
-**Cost.** A started replica answers `partial` until it has folded that checkpoint.
-
-**Test.** `WatermarkAgeTest.unfoldedCheckpointDoesNotMakeAStoredWatermarkLookRecent`.
+**Test.** `WatermarkAgeTest.slowClocksDoNotHideABacklogAfterAReboot` is expected to fail.

@@ -10,7 +10,7 @@ error. And if the coordinator's and the replicas' clocks were slow by the age of
 **Fix.** Mirrors and peers send each checkpoint with its age by monotonic clocks. A replica refuses or discards one whose time plus age is over 5 s ahead of its wall clock. It stores its machine's boot id and boot time,
 so its next process sees a step of the clock in between. Until it knows the age of a stored watermark, answers state one that is older than `max_lag`; an earlier watermark is always true.
 
-**Cost.** After all replicas of a shard restart, answers are `partial` until the first checkpoint is folded. If all their clocks go back by over 5 s during a cut, or [in some cases one does](slow-clock-discards-a-watermark.md), that site has no watermark until it is reachable.
+**Cost.** After all replicas of a shard restart, answers are `partial` until the first checkpoint. If all their clocks go back by over 5 s during a cut, or [in some cases one does](slow-clock-discards-a-watermark.md), that site has no watermark until it is reachable.
 The file `clock-corrections` has version 2.
 
 ## Open: all machines of a shard reboot

@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
  * For each site group, the time of its newest checkpoint plus that checkpoint's age by monotonic
  * clocks. This <em>checkpoint clock</em> is ahead of the wall clock if the checkpoint's clocks were
  * fast or the wall clock is slow, however old the checkpoint is. Event loop only, except for {@link
- * #isMeasured} and {@link #isAgeKnown}.
+ * #isMeasured}.
  */
 final class CheckpointClocks {
   /** The checkpoint clock is the monotonic time plus offsetMs. */
@@ -17,7 +17,6 @@ final class CheckpointClocks {
 
   private final Clock clock;
   private final Map<String, Entry> entriesByGroup = new ConcurrentSkipListMap<>();
-  private final Map<String, Long> firstMeasuredMsByGroup = new ConcurrentSkipListMap<>();
 
   CheckpointClocks(Clock clock) {
     this.clock = clock;
@@ -29,9 +28,6 @@ final class CheckpointClocks {
    * @param measured false if clockMs is only assumed, because the checkpoint was read from a disk
    */
   void recordCheckpoint(String group, long checkpointTimeMs, long clockMs, boolean measured) {
-    if (measured) {
-      firstMeasuredMsByGroup.merge(group, checkpointTimeMs, Math::min);
-    }
     entriesByGroup.merge(
         group,
         new Entry(checkpointTimeMs, clockMs - clock.getMonotonicMs(), measured),
@@ -46,19 +42,12 @@ final class CheckpointClocks {
 
   void removeGroup(String group) {
     entriesByGroup.remove(group);
-    firstMeasuredMsByGroup.remove(group);
   }
 
   /** Returns whether the age of the group's newest checkpoint is known. Thread-safe. */
   boolean isMeasured(String group) {
     Entry entry = entriesByGroup.get(group);
     return entry != null && entry.measured();
-  }
-
-  /** Like {@link #isMeasured}, but false if watermarkMs precedes every measured checkpoint. */
-  boolean isAgeKnown(String group, long watermarkMs) {
-    return isMeasured(group)
-        && watermarkMs >= firstMeasuredMsByGroup.getOrDefault(group, Long.MAX_VALUE);
   }
 
   /** Returns the checkpoint clocks by group, in a new map. */

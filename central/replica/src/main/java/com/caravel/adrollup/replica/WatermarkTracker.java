@@ -83,8 +83,7 @@ final class WatermarkTracker {
    */
   long limitWatermarkMs(String group, long watermarkMs) {
     long wallTimeMs = getWallTimeMs();
-    if (checkpointClocks.isAgeKnown(group, watermarkMs)
-        || CommonSettings.isInFuture(watermarkMs, wallTimeMs)) {
+    if (checkpointClocks.isMeasured(group) || CommonSettings.isInFuture(watermarkMs, wallTimeMs)) {
       return watermarkMs;
     }
     long maxLagMs = context.environment().settings().getMillis(CommonSettings.MAX_LAG);
@@ -138,9 +137,7 @@ final class WatermarkTracker {
     // The next process reports these as measured, so that a peer with a corrected clock refuses
     // them.
     Map<String, Long> measuredMsByGroup = new HashMap<>(confirmedMsByGroup);
-    measuredMsByGroup
-        .entrySet()
-        .removeIf(entry -> !checkpointClocks.isAgeKnown(entry.getKey(), entry.getValue()));
+    measuredMsByGroup.keySet().removeIf(group -> !checkpointClocks.isMeasured(group));
     corrections.recordBootState(bootTime, measuredMsByGroup);
     pendingByGroup.values().forEach(pending -> pending.removeFutureCheckpoints(getWallTimeMs()));
     if (lastDiscard.isDone()) {

@@ -185,7 +185,10 @@ class WatermarkAgeTest {
   }
 
   @Test
-  void unfoldedCheckpointDoesNotMakeAStoredWatermarkLookRecent() {
+  @ExpectedToFail(
+      value = "Slow clocks make a watermark look recent while a backlog is replayed",
+      withExceptions = AssertionError.class)
+  void slowClocksDoNotHideABacklogAfterAReboot() {
     fixture.writeFor(5_000);
     simulation.runFor(3_000);
     fixture.centralNodes.forEach(nodeName -> simulation.getMachine(nodeName).cutPower());
