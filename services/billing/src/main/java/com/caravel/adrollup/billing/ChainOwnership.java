@@ -220,7 +220,10 @@ record ChainOwnership(List<Entry> ownEntries, List<Entry> sharedEntries) {
                       : SavedTotals.PRESENT_MS)));
       remainderFromMs = range.toMs();
     }
-    return changes.stream().filter(part -> !part.getStart().equals(part.getEnd())).toList();
+    // A replacement can move the other chain's last count before that of entry.
+    return changes.stream()
+        .filter(part -> part.savedRange().fromMs() < part.savedRange().toMs())
+        .toList();
   }
 
   /** Returns false if the chain of own has moved on, and so can never bill the times it skipped. */

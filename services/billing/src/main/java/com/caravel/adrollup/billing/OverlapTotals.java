@@ -1,6 +1,7 @@
 package com.caravel.adrollup.billing;
 
 import com.caravel.adrollup.model.query.TimeRange;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +28,12 @@ final class OverlapTotals {
 
   /** Returns the sums of changes, or none if they have expired before a statement stored them. */
   List<StatementRow> computeChanges(ForeignChanges changes) throws InterruptedException {
+    if (changes.getEnd().savedBeforeMs() != SavedTotals.PRESENT_MS
+        && storedRows.containsKey(changes.getStart()) != storedRows.containsKey(changes.getEnd())) {
+      // A replacement has moved one bound. Expired events cancel only if both are counted now.
+      storedRows.remove(changes.getStart());
+      storedRows.remove(changes.getEnd());
+    }
     List<StatementRow> startRows = findRows(changes.getStart());
     List<StatementRow> endRows = findRows(changes.getEnd());
     CampaignSums sums = new CampaignSums();

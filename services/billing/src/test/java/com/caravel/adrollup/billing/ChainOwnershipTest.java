@@ -246,6 +246,44 @@ class ChainOwnershipTest {
   }
 
   @Test
+  void replacementBeforeTheOtherChainsLastCountBillsNothingAgain() throws Exception {
+    String quarter = billing.createIndependentStatement("2026-01-01", "2026-04-01");
+    String january =
+        billing.createIndependentStatement("2026-01-01", "2026-02-01", "advertiser", 1);
+    billing.addCharge(1, "2026-01-20T00:00:00Z", 5_000);
+    String april =
+        billing.createIndependentStatement("2026-04-01", "2026-05-01", "previous", quarter);
+    String february =
+        billing.createIndependentStatement(
+            "2026-02-01", "2026-03-01", "advertiser", 1, "previous", january);
+
+    billing.createStatement("2026-02-01", "2026-03-01", "advertiser", 1, "replaces", february);
+    billing.createStatement("2026-05-01", "2026-06-01", "previous", april);
+
+    assertThat(billing.listBilledCosts()).containsExactly(5_000L);
+  }
+
+  @Test
+  void replacementAfterTheOverlapHasExpiredRefundsNothing() throws Exception {
+    String quarter = billing.createIndependentStatement("2026-01-01", "2026-04-01");
+    String january =
+        billing.createIndependentStatement("2026-01-01", "2026-02-01", "advertiser", 1);
+    billing.addCharge(1, "2026-01-20T00:00:00Z", 5_000);
+    String february =
+        billing.createIndependentStatement(
+            "2026-02-01", "2026-03-01", "advertiser", 1, "previous", january);
+    billing.addCharge(1, "2026-01-20T00:00:00Z", 70_000);
+    String april = billing.createStatement("2026-04-01", "2026-05-01", "previous", quarter);
+    billing.setFloors("2026-02-01", "");
+
+    billing.createStatement("2026-02-01", "2026-03-01", "advertiser", 1, "replaces", february);
+    String may = billing.createStatement("2026-05-01", "2026-06-01", "previous", april);
+    billing.createStatement("2026-06-01", "2026-07-01", "previous", may);
+
+    assertThat(billing.listBilledCosts()).containsExactly(5_000L, 70_000L);
+  }
+
+  @Test
   void backfillOfAnOverlapDuringAStatementIsLeftToTheOtherChain() throws Exception {
     String january = billing.createIndependentStatement("2026-01-01", "2026-02-01");
     billing.createIndependentStatement("2026-01-15", "2026-01-25", "advertiser", 1);
