@@ -11,4 +11,6 @@ and was counted with all expired events, while its start kept the stored ones.
 
 **Not covered.** Expired changes that the other chain's remaining statements have billed are then billed again, as in any overlap that expired before its sums were stored.
 
+`BillingModelTest` had missed the first case because it expected it: it kept the excess of the replaced statement. Where that chain no longer adjusts a charge, it now expects only the excess of the remaining statements.
+
 **Tests.** The two cases of `ChainOwnershipTest` that start with `replacementBefore` and `replacementAfter`.

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.caravel.adrollup.billing.InMemoryBilling.Charge;
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.time.Zone;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -108,6 +110,12 @@ class BillingModelTest {
 
     /** By index of the charge: what the stored, overlapping statements have billed in excess. */
     private final Map<Integer, Long> duplicateCosts = new HashMap<>();
+
+    /**
+     * The same if the chains are ordered without their replaced statements. A replacement that
+     * leaves its adjustments to the other chain does not repeat the excess of its original.
+     */
+    private final Map<Integer, Long> remainingDuplicateCosts = new HashMap<>();
 
     /** The chains of release 0.2.0, in the order of their last statements of that release. */
     private final List<Chain> storedChains = new ArrayList<>();
@@ -258,6 +266,7 @@ class BillingModelTest {
     /** Of two stored chains that bill a charge, the one that counted it first is in excess. */
     private void computeDuplicateCosts() {
       duplicateCosts.clear();
+      remainingDuplicateCosts.clear();
       for (int index = 0; index < billing.charges.size(); index++) {
         Charge charge = billing.charges.get(index);
         List<Chain> covering =
@@ -267,6 +276,13 @@ class BillingModelTest {
         if (covering.size() > 1) {
           duplicateCosts.put(
               index, billing.listBilledCosts(covering.getFirst().storedIds).get(index));
+          Chain first =
+              Collections.min(
+                  covering,
+                  Comparator.comparingInt(
+                      chain ->
+                          Integer.parseInt(chain.storedIds.getLast().replace("statement-", ""))));
+          remainingDuplicateCosts.put(index, billing.listBilledCosts(first.storedIds).get(index));
         }
       }
     }
@@ -456,7 +472,10 @@ class BillingModelTest {
     private void checkBilledCosts(boolean isFinished) {
       List<Long> billedCosts = billing.listBilledCosts();
       for (int index = 0; index < billedCosts.size(); index++) {
-        long billedCost = billedCosts.get(index) - duplicateCosts.getOrDefault(index, 0L);
+        long billedCost =
+            billedCosts.get(index)
+                - (isCededByLastStoredChain(index) ? remainingDuplicateCosts : duplicateCosts)
+                    .getOrDefault(index, 0L);
         assertThat(costHistories.get(index)).as("index=%d", index).contains(billedCost);
         if (isFinished && !isExempt(index)) {
           assertThat(billedCost)
@@ -464,6 +483,34 @@ class BillingModelTest {
               .isEqualTo(isInChain(index) ? billing.charges.get(index).costMicros() : 0);
         }
       }
+    }
+
+    /** Returns whether only the first of the two stored statements of a charge adjusts it. */
+    private boolean isCededByLastStoredChain(int index) {
+      if (!duplicateCosts.containsKey(index)) {
+        return false;
+      }
+      Charge charge = billing.charges.get(index);
+      List<TimeRange> firstRanges = listStoredRanges(storedChains.getFirst(), charge.advertiser());
+      List<TimeRange> lastRanges = listStoredRanges(storedChains.getLast(), charge.advertiser());
+      List<TimeRange> adjusted =
+          firstRanges.stream().filter(range -> !isCovered(range, lastRanges)).toList();
+      return lastRanges.stream()
+          .anyMatch(range -> range.containsTime(charge.timeMs()) && isCovered(range, adjusted));
+    }
+
+    private List<TimeRange> listStoredRanges(Chain chain, long advertiser) {
+      return chain.storedIds.stream()
+          .map(id -> billing.getStatement(id).getTerms().toBilledPeriod().getRange(advertiser))
+          .toList();
+    }
+
+    private static boolean isCovered(TimeRange range, List<TimeRange> ascendingRanges) {
+      long coveredUntilMs = range.fromMs();
+      for (TimeRange other : ascendingRanges) {
+        coveredUntilMs = other.containsTime(coveredUntilMs) ? other.toMs() : coveredUntilMs;
+      }
+      return coveredUntilMs >= range.toMs();
     }
 
     private boolean isExempt(int index) {

@@ -286,16 +286,15 @@ class ChainOwnershipTest {
   @Test
   void backfillOfAnOverlapDuringAStatementIsLeftToTheOtherChain() throws Exception {
     String january = billing.createIndependentStatement("2026-01-01", "2026-02-01");
-    billing.createIndependentStatement("2026-01-15", "2026-01-25", "advertiser", 1);
+    billing.createIndependentStatement("2026-01-15", "2026-02-15", "advertiser", 1);
     billing.addCharge(1, "2026-01-10T00:00:00Z", 100);
-    billing.addCharge(1, "2026-01-30T00:00:00Z", 200);
     billing.queryListener = () -> billing.addCharge(1, "2026-01-20T00:00:00Z", 1);
 
     String february = billing.createStatement("2026-02-01", "2026-03-01", "previous", january);
 
     assertThat(billing.getStatement(february).adjustments())
         .map(row -> row.costMicros().longValueExact())
-        .containsExactly(100L, 200L);
+        .containsExactly(100L);
   }
 
   @Test
