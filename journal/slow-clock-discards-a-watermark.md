@@ -12,10 +12,10 @@ It reports them as measured, so a peer whose fast clock has been corrected refus
 
 **Cost.** The file is rewritten at each maintenance run while a watermark advances inside a range.
 
-## Open: a reboot, or a restart before the step
+## Open: a reboot
 
-The watermark is still discarded if all machines of the shard reboot after the step, or if all its processes restarted during the cut and before the step. Answers are then refused or `partial`, never wrong.
+The watermark is still discarded if all machines of the shard reboot after the step. Answers are then refused or `partial`, never wrong.
 Keeping confirmations across a reboot would keep the false watermark of a fast replica that is corrected while it is off, although a peer saw the correction.
 A replica could instead retract its range once its clock agrees with the checkpoint clock again. Peers merge ranges by union, so that needs a new protocol step, which has not been built.
 
-**Test.** `WatermarkAgeTest.shardRestartAfterOneSlowClockKeepsTheWatermark`. `shardRebootAfterOneSlowClockKeepsTheWatermark` and `oneSlowClockAfterAShardRestartKeepsTheWatermark` are expected to fail.
+**Test.** `WatermarkAgeTest.shardRestartAfterOneSlowClockKeepsTheWatermark`. `shardRebootAfterOneSlowClockKeepsTheWatermark` is expected to fail.

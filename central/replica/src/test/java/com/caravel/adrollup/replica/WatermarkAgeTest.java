@@ -170,9 +170,6 @@ class WatermarkAgeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No checkpoint confirms a stored watermark during a cut",
-      withExceptions = AssertionError.class)
   void oneSlowClockAfterAShardRestartKeepsTheWatermark() {
     long watermarkMs = cutLinkAndReadWatermarkMs();
     killCentralNodes();
