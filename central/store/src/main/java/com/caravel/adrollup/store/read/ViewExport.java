@@ -18,6 +18,7 @@ import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.StoreView;
 import com.caravel.adrollup.store.version.Version;
+import com.caravel.adrollup.transport.MemoryBudget;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class ViewExport implements RowExport {
   /** The direct memory above which the overlay is replaced before the next block. */
   private static final long MAX_REUSED_OVERLAY_BYTES =
-      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 128);
+      Math.min(64 << 20, MemoryBudget.getRemainderBytes() / 20);
 
   private static final long MAX_BATCH_BYTES = 12 << 20;
   private static final int MAX_FILTERED_BLOCK_COUNT = 128;
