@@ -6,7 +6,7 @@
 
 **Cause.** An export interns the tuples of other generations in an overlay dictionary. Its size was checked only between advertisers' days.
 
-**Fix.** `RunMerger` recodes a row when it transfers it, so its buffered blocks do not refer to the overlay. Before each block, `ViewExport` replaces an overlay that exceeds 1/128 of the heap size, or 64 MiB.
+**Fix.** `RunMerger` recodes a row when it transfers it, so its buffered blocks do not refer to the overlay. Before each block, `ViewExport` replaces an overlay that exceeds 0.75% of the heap size, or 64 MiB.
 Shorter time windows were rejected by reasoning: one millisecond can have any number of rows.
 
 **Cost.** Repeated tuples are interned again after each replacement. Not measured.

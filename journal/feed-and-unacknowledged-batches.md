@@ -23,3 +23,9 @@ A raw cursor gets 410 once every replica of a shard lacks one of its batches, al
 the next call read lacked it, and those that had it crashed only afterwards. `ChangeFeedTest.listsADayThatOnlyTheFirstLoadSaw` is expected to fail.
 
 **Tests.** `ChangeFeedTest.listsAnUnacknowledgedEventThatHasDisappeared` and `listsAnAdvertiserWhoseOnlyRowHasDisappeared`; `RawEventServiceTest.cursorExpiresOnceNoReplicaCanRegainABatchOfTheFirstPage`.
+
+## Open: a batch of an earlier listing
+
+An independent test of this fix, run by a model, listed and fetched an unacknowledged batch, made four more listings, and then removed the batch as above. Its advertiser had no other event on that day.
+The copy kept 50 clicks for 0, in 2 of 2 runs. The cursor has only the last listing's hours, so the altered hour is listed only for advertisers that still have rows.
+Listing all known advertisers for an altered hour after any change of the processes should fix it. That has not been tried, and no test shows the bug yet.

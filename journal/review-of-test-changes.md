@@ -78,3 +78,8 @@ The change that broke it admits late events after all clocks were fast, which is
 | [Re-stamped copies](copies-outside-the-search.md) | A proof that none can be decided, but not that none can be flagged |
 | [Slow clocks](slow-mirror-changes-closed-period.md); [fast clocks and a reboot](watermarks-under-wrong-clocks.md) | Not proofs. The runs are indistinguishable, but refusing in both is safe. |
 | [Streams](streams-are-never-forgotten.md), [mapped pages](read-errors-stop-replica.md), [dictionaries](dictionaries-on-a-full-disk.md), [rollback](rollback-drops-statements.md) | Not proofs. Each has a design that was not built. |
+
+## Later changes
+
+An independent test, run by a model, read these. The history check's `BillingClient` is as strict. The click case of `RepeatGateTest` is an expected failure again, since its fix was undone.
+`FullDiskTest` has stricter assertions, but no longer has the workload of its former expected failure, which should be restored. Nobody has reviewed the [new expectation](replacement-in-a-stored-overlap.md) of `BillingModelTest`.

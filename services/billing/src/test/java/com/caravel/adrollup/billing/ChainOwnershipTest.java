@@ -284,6 +284,50 @@ class ChainOwnershipTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A replaced statement still counts for the order of chains",
+      withExceptions = AssertionError.class)
+  void replacementDoesNotRepeatADoubleCharge() throws Exception {
+    String january = billing.createIndependentStatement("2026-01-01", "2026-02-01");
+    String own = billing.createIndependentStatement("2026-01-15", "2026-04-15", "advertiser", 1);
+    billing.addCharge(1, "2026-01-20T00:00:00Z", 5_000);
+    String february =
+        billing.createIndependentStatement("2026-02-01", "2026-03-01", "previous", january);
+    String successor =
+        billing.createIndependentStatement(
+            "2026-04-15", "2026-05-15", "advertiser", 1, "previous", own);
+
+    billing.createStatement("2026-04-15", "2026-05-15", "advertiser", 1, "replaces", successor);
+    billing.createStatement("2026-03-01", "2026-04-01", "previous", february);
+
+    assertThat(billing.listBilledCosts()).containsExactly(5_000L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No sums are stored for an earlier count time",
+      withExceptions = AssertionError.class)
+  void replacementOfAnExpiredOverlapsChainBillsNothingAgain() throws Exception {
+    String quarter = billing.createIndependentStatement("2026-01-01", "2026-04-01");
+    String january =
+        billing.createIndependentStatement("2026-01-01", "2026-02-01", "advertiser", 1);
+    billing.addCharge(1, "2026-01-20T00:00:00Z", 5_000);
+    String february =
+        billing.createIndependentStatement(
+            "2026-02-01", "2026-03-01", "advertiser", 1, "previous", january);
+    String march =
+        billing.createIndependentStatement(
+            "2026-03-01", "2026-04-01", "advertiser", 1, "previous", february);
+    String april = billing.createStatement("2026-04-01", "2026-05-01", "previous", quarter);
+    billing.setFloors("2026-02-01", "");
+
+    billing.createStatement("2026-03-01", "2026-04-01", "advertiser", 1, "replaces", march);
+    billing.createStatement("2026-05-01", "2026-06-01", "previous", april);
+
+    assertThat(billing.listBilledCosts()).containsExactly(5_000L);
+  }
+
+  @Test
   void backfillOfAnOverlapDuringAStatementIsLeftToTheOtherChain() throws Exception {
     String january = billing.createIndependentStatement("2026-01-01", "2026-02-01");
     billing.createIndependentStatement("2026-01-15", "2026-02-15", "advertiser", 1);
