@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
+import org.apache.commons.io.input.BoundedInputStream;
 
 /**
  * Refuses input that continues after its last valid gzip member. The JDK reports the end of the
@@ -13,10 +14,28 @@ final class StrictGzipInputStream extends GZIPInputStream {
   private static final int BUFFER_BYTES = 16 << 10;
   private static final int TRAILER_BYTES = 8;
 
+  private final BoundedInputStream countedInput;
+  private long bufferEndOffset;
   private boolean isReading;
 
   StrictGzipInputStream(InputStream input) throws IOException {
-    super(input, BUFFER_BYTES);
+    this(BoundedInputStream.builder().setInputStream(input).get());
+  }
+
+  private StrictGzipInputStream(BoundedInputStream countedInput) throws IOException {
+    super(countedInput, BUFFER_BYTES);
+    this.countedInput = countedInput;
+  }
+
+  @Override
+  protected void fill() throws IOException {
+    super.fill();
+    bufferEndOffset = countedInput.getCount();
+  }
+
+  /** Includes the bytes of the trailer and of a next header that the JDK read past its buffer. */
+  private long countBytesAfterDeflateData() {
+    return inf.getRemaining() + countedInput.getCount() - bufferEndOffset;
   }
 
   @Override
@@ -35,7 +54,7 @@ final class StrictGzipInputStream extends GZIPInputStream {
     } finally {
       isReading = false;
     }
-    if (readCount < 0 && (inf.getRemaining() > TRAILER_BYTES || in.read() >= 0)) {
+    if (readCount < 0 && (countBytesAfterDeflateData() > TRAILER_BYTES || in.read() >= 0)) {
       throw new ZipException("Bytes that are not gzip follow the last member");
     }
     return readCount;

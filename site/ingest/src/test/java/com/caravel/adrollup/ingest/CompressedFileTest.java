@@ -29,7 +29,7 @@ class CompressedFileTest {
 
   @TempDir private Path directory;
 
-  private static byte[] compressText(String text, String encoding) throws IOException {
+  static byte[] compressText(String text, String encoding) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (OutputStream output =
         encoding.equals("gzip")
