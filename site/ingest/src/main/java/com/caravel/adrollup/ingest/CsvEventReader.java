@@ -185,6 +185,14 @@ final class CsvEventReader {
           new Rejection(
               "malformed_csv",
               "The header has a space after each delimiter, but a quoted value of this row has none before it"));
+    } else if (columns[0].field() != null
+        && !sink.acceptsPartialRecords()
+        && row.startsWithByteOrderMark()) {
+      // Removing the mark would change the identity of an event that an earlier release loaded.
+      event.reject(
+          new Rejection(
+              "malformed_csv",
+              "The row starts with a byte order mark; load concatenated files one by one"));
     } else {
       copyCells();
     }
@@ -243,10 +251,48 @@ final class CsvEventReader {
 
   /** A row with too few values for an event is a title. Any other could be data, so is reported. */
   private boolean isTitle() {
+    if (sink.acceptsPartialRecords() && hasRequiredCells()) {
+      if (!row.getCell(findIdIndex(Arrays.asList(columns))).strip().contains(" ")) {
+        return false;
+      }
+      warningHandler.accept("line " + row.getLine() + " is above the header, and is no event_id");
+    }
     return IntStream.range(0, row.getCellCount())
             .filter(index -> !row.isBlank(index, index + 1))
             .count()
         < EventField.REQUIRED.size();
+  }
+
+  /** Returns whether the row has a value in event_id and in each other required field's column. */
+  private boolean hasRequiredCells() {
+    return row.getCellCount() >= columns.length
+        && findIdIndex(Arrays.asList(columns)) >= 0
+        && IntStream.range(0, columns.length)
+            .filter(index -> row.isBlank(index, index + 1))
+            .mapToObj(index -> columns[index].field())
+            .noneMatch(field -> field != null && EventField.REQUIRED.contains(field));
+  }
+
+  private static int findIdIndex(List<InputColumn> columns) {
+    return columns.stream().map(InputColumn::field).toList().indexOf(EventField.EVENT_ID);
+  }
+
+  /**
+   * A valid partial record can have field names as values, so it is a header only if it names
+   * event_id, and has a column name instead of its id.
+   */
+  private boolean isFurtherHeader(List<InputColumn> newColumns) {
+    if (!sink.acceptsPartialRecords()) {
+      return CsvHeader.isHeader(newColumns);
+    }
+    if (findIdIndex(newColumns) < 0) {
+      return false;
+    }
+    if (event.isRejected() || !event.hasValue(EventField.EVENT_ID)) {
+      return true;
+    }
+    InputColumn idColumn = newColumns.get(findIdIndex(Arrays.asList(columns)));
+    return idColumn.field() != null || idColumn.isIgnored();
   }
 
   /** Makes the row the current header if it names fields and, unlike an event, has no number. */
@@ -261,7 +307,7 @@ final class CsvEventReader {
       return false;
     }
     List<InputColumn> newColumns = InputColumn.fromNames(cells, options);
-    if (!CsvHeader.isHeader(newColumns)) {
+    if (!isFurtherHeader(newColumns)) {
       return false;
     }
     columns = newColumns.toArray(InputColumn[]::new);

@@ -92,6 +92,10 @@ final class CsvRow extends AbstractBaseCsvCallbackHandler<CsvRow> {
     return true;
   }
 
+  boolean startsWithByteOrderMark() {
+    return offsets[1] > offsets[0] && chars[offsets[0]] == '\uFEFF' && !quotedCells.get(0);
+  }
+
   boolean hasLineBreak() {
     for (int position = offsets[0]; position < offsets[cellCount]; position++) {
       if (DumpLineEndings.isLineBreak(chars[position])) {

@@ -236,6 +236,11 @@ public final class EventRecord {
     return (presentBits & (1 << field.index)) != 0;
   }
 
+  /** Returns whether the input has field, even if it is null. */
+  public boolean hasField(EventField field) {
+    return (namedBits & (1 << field.index)) != 0;
+  }
+
   /** Returns a string field. */
   public String getString(EventField field) {
     return new String(stringSources[field.index], stringStarts[field.index], getInt(field), UTF_8);

@@ -296,4 +296,14 @@ class CsvInputTest {
     cells.forEach(cell -> text.append("a\t1800000000000\tclick\t7\t").append(cell).append('\n'));
     return parseBody("text/csv", text.toString().getBytes(UTF_8), parameters, LIVE);
   }
+
+  @Test
+  void rejectsAByteOrderMarkBetweenPartsWithoutAHeader() throws IOException {
+    FileResult result =
+        FileResult.readFile(
+            "\uFEFFa,1800000000000,click,7\n\uFEFFb,1800000000000,click,7\n",
+            Map.of("columns", "event_id,event_time,type,advertiser"));
+    assertThat(result.getEvents()).hasSize(1);
+    assertThat(result.getErrorCodes()).containsExactly("malformed_csv");
+  }
 }

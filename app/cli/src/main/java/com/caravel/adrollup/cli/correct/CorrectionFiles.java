@@ -4,6 +4,7 @@ import com.caravel.adrollup.cli.input.InputOptions;
 import com.caravel.adrollup.cli.input.LoadInputs;
 import com.caravel.adrollup.ingest.EventRecord;
 import com.caravel.adrollup.ingest.EventSink;
+import com.caravel.adrollup.ingest.InputFormat;
 import com.caravel.adrollup.ingest.LineError;
 import com.caravel.adrollup.model.error.ServiceException;
 import java.io.IOException;
@@ -19,7 +20,11 @@ final class CorrectionFiles {
   interface RowVisitor {
     void visitRow(EventRecord row);
 
-    default void finishFile() {}
+    default void setTextFormat(InputFormat format) {}
+
+    default void finishFile(Path file) {}
+
+    default void finishFiles() {}
   }
 
   private CorrectionFiles() {}
@@ -30,7 +35,7 @@ final class CorrectionFiles {
     for (Path file : inputs.getFiles()) {
       try {
         inputs.readFile(file, new Sink(visitor, rowCount));
-        visitor.finishFile();
+        visitor.finishFile(file);
       } catch (ServiceException | IllegalArgumentException e) {
         throw new IllegalArgumentException(
             "Nothing was changed, because %s is invalid: %s"
@@ -38,12 +43,18 @@ final class CorrectionFiles {
             e);
       }
     }
+    visitor.finishFiles();
   }
 
   private record Sink(RowVisitor visitor, AtomicInteger rowCount) implements EventSink {
     @Override
     public boolean acceptsPartialRecords() {
       return true;
+    }
+
+    @Override
+    public void setTextFormat(InputFormat format) {
+      visitor.setTextFormat(format);
     }
 
     @Override

@@ -2,9 +2,11 @@ package com.caravel.adrollup.cli.correct;
 
 import com.caravel.adrollup.ingest.EventField;
 import com.caravel.adrollup.ingest.EventRecord;
+import com.caravel.adrollup.ingest.InputFormat;
 import com.caravel.adrollup.model.event.Event;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +29,11 @@ final class VoidList implements CorrectionFiles.RowVisitor {
   private final List<Row> fileRows = new ArrayList<>();
   private final Map<EventKey, String> reasonsByKey = new LinkedHashMap<>();
   private final Set<EventKey> retainedKeys = new HashSet<>();
+  private boolean isJsonFile;
+  private boolean fileHasVoidField;
+  private boolean hasVoidField;
+  private boolean hasVoidValue;
+  private @Nullable Path unmarkedJsonFile;
 
   /**
    * Creates a list of identities, or of ids among the events of selection, whose times in the files
@@ -39,6 +46,8 @@ final class VoidList implements CorrectionFiles.RowVisitor {
   @Override
   public void visitRow(EventRecord row) {
     EventKey key = EventKey.of(row);
+    fileHasVoidField |= row.hasField(EventField.VOID);
+    hasVoidValue |= row.hasValue(EventField.VOID);
     fileRows.add(
         new Row(
             selection == null ? EventKey.of(key.toIdentity()) : key.withoutTime(),
@@ -47,8 +56,13 @@ final class VoidList implements CorrectionFiles.RowVisitor {
   }
 
   @Override
-  public void finishFile() {
-    long defaultFlag = fileRows.stream().allMatch(row -> row.voidFlag() == null) ? 1 : 0;
+  public void setTextFormat(InputFormat format) {
+    isJsonFile = format != InputFormat.CSV;
+  }
+
+  @Override
+  public void finishFile(Path file) {
+    long defaultFlag = fileHasVoidField ? 0 : 1;
     for (Row row : fileRows) {
       if (Objects.requireNonNullElse(row.voidFlag(), defaultFlag) != 0) {
         reasonsByKey.putIfAbsent(row.key(), row.reason());
@@ -59,7 +73,27 @@ final class VoidList implements CorrectionFiles.RowVisitor {
         throw new IllegalArgumentException("void is both true and false for " + row.key());
       }
     }
+    if (isJsonFile && !fileHasVoidField && !fileRows.isEmpty()) {
+      unmarkedJsonFile = file;
+    }
+    hasVoidField |= fileHasVoidField;
+    fileHasVoidField = false;
+    isJsonFile = false;
     fileRows.clear();
+  }
+
+  @Override
+  public void finishFiles() {
+    if (hasVoidField && !hasVoidValue) {
+      throw new IllegalArgumentException(
+          "Nothing was changed, because void is empty in every row; to void them all, pass --ignore-fields void");
+    }
+    // Some JSON writers omit nulls, so such a file can be a part in which no row is marked.
+    if (hasVoidField && unmarkedJsonFile != null) {
+      throw new IllegalArgumentException(
+          "Nothing was changed, because other files have the field void, but %s does not; leave it out, or pass it alone to void all its rows"
+              .formatted(unmarkedJsonFile));
+    }
   }
 
   /** Returns the number of rows that are not marked void. */

@@ -1,0 +1,12 @@
+# `void-file` skipped ids without an error
+
+**Found by** an independent test of the clients, run by a model.
+
+**Symptom.** After `sort -u` had moved the header of a list, 6 of 80 ids were voided. Rows whose ignored cells were `Device` and `Publisher` were skipped too.
+
+**Cause.** The rules for titles and further headers assumed that a record has four values and a time. A row of such a list needs only an id.
+
+**Fix.** A row above the header that fills its required columns is refused. An id with a space there is still taken for a title, with a warning, because vendors put titles there and nothing else tells them apart.
+A valid row is a further header only if it names `event_id` and has a column name instead of its id.
+
+**Test.** `VoidListTest.refusesAnIdAboveTheHeader` and `distinguishesIdsFromHeadersAndTitles`.
