@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,17 +20,11 @@ class LauncherTest {
   @CsvSource({"-Dunrelated=1, 0.3", "-XX:MaxRAMPercentage=20, 0.2", "-Xmx100m, 0.1"})
   void nodeOptionsAddToTheUnitsFixedHeap(String nodeOptions, double expectedShare)
       throws Exception {
-    copyFile("bin/adrollup", "bin");
-    copyFile("bin/common.sh", "bin");
-    copyFile("app/cli/src/main/resources/jvm.options", "lib");
-    ProcessBuilder launcher =
-        new ProcessBuilder("bash", release.resolve("bin/adrollup").toString(), "node")
-            .redirectErrorStream(true);
+    ProcessBuilder launcher = createLauncher().redirectErrorStream(true);
     Pattern.compile("(?m)^Environment=\"(\\w+)=(.*)\"$")
         .matcher(Files.readString(Path.of("../../deploy/adrollup@.service")))
         .results()
         .forEach(match -> launcher.environment().put(match.group(1), match.group(2)));
-    launcher.environment().put("JAVA_HOME", System.getProperty("java.home"));
     launcher
         .environment()
         .put(
@@ -43,6 +38,27 @@ class LauncherTest {
     assertThat(output)
         .contains(
             "InitialHeapSize=" + expectedBytes, "MaxHeapSize=" + expectedBytes, "+AlwaysPreTouch");
+  }
+
+  @Test
+  void jvmWarningsStayOutOfStandardOutput() throws IOException {
+    ProcessBuilder launcher = createLauncher();
+    launcher.environment().put("ADROLLUP_JAVA_OPTS", "-XX:+UseSerialGC -Xmx64m -Xmn128m -version");
+
+    Process process = launcher.start();
+
+    assertThat(process.getInputStream()).isEmpty();
+    assertThat(process.getErrorStream()).asString(StandardCharsets.UTF_8).contains("MaxNewSize");
+  }
+
+  private ProcessBuilder createLauncher() throws IOException {
+    copyFile("bin/adrollup", "bin");
+    copyFile("bin/common.sh", "bin");
+    copyFile("app/cli/src/main/resources/jvm.options", "lib");
+    ProcessBuilder launcher =
+        new ProcessBuilder("bash", release.resolve("bin/adrollup").toString(), "node");
+    launcher.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    return launcher;
   }
 
   private void copyFile(String projectPath, String directory) throws IOException {
