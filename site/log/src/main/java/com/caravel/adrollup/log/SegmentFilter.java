@@ -106,6 +106,8 @@ final class SegmentFilter {
             record.getOffset(),
             record.getAppendTimeMs(),
             keptRows.length,
-            BatchCodec.encode(batch.selectRows(keptRows, keptRows.length)));
+            BatchCodec.encode(
+                batch.selectRows(keptRows, keptRows.length),
+                BatchCodec.readCompression(record.getBatch())));
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.log.LogProtocol.FetchRequest;
 import com.caravel.adrollup.model.batch.BatchCodec;
+import com.caravel.adrollup.model.batch.BatchCompression;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
@@ -17,7 +18,10 @@ import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.simulation.SimulatedMachine;
 import com.caravel.adrollup.simulation.Simulation;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -80,6 +84,34 @@ class LogPurgeTest {
       simulation.runFor(10_000);
       assertThat(readBatches(WRITER)).isEqualTo(createBatches(false));
     }
+  }
+
+  @Test
+  void purgeDoesNotEnlargeAZstdBatch() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Event> events =
+        LongStream.range(0, 1_000)
+            .mapToObj(
+                index ->
+                    Event.builder(
+                            Long.toHexString(random.nextLong()),
+                            Simulation.START_TIME_MS,
+                            EventType.CLICK,
+                            index % 100)
+                        .build())
+            .toList();
+    ByteBuffer batch = BatchCodec.encode(EventBatch.of(events), BatchCompression.ZSTD);
+    long offset = simulation.await(group.getLog(WRITER).append(batch.slice(), events.size()));
+
+    releaseAndPurge(ORIGINAL_BATCHES.size() + 1);
+
+    ByteBuffer purged =
+        group
+            .fetchRecords(WRITER, new FetchRequest(stream, offset, Long.MAX_VALUE, 1 << 20, 0))
+            .getFirst()
+            .getBatch();
+    assertThat(BatchCodec.decode(purged).getRowCount()).isEqualTo(990);
+    assertThat(purged.remaining()).isLessThan(batch.remaining());
   }
 
   private void releaseAndPurge(int releasedBatchCount) {

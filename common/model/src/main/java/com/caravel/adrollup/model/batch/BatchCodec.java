@@ -165,6 +165,11 @@ public final class BatchCodec {
     return decode(encoded);
   }
 
+  /** Returns the compression of a valid batch. */
+  public static BatchCompression readCompression(ByteBuffer encoded) {
+    return BatchCompression.fromCode(encoded.slice().get(COMPRESSION_OFFSET));
+  }
+
   /** Returns the row count in the header of encoded, without verifying the checksum. */
   public static int readRowCount(ByteBuffer encoded) {
     ByteBuffer input = encoded.slice();
