@@ -69,6 +69,46 @@ class ManifestLimitsTest {
     }
   }
 
+  @Test
+  void startWithoutBothManifestsKeepsTheDataFiles() throws IOException {
+    List<Event> events = new RandomEvents(new SplittableRandom(1), true).createEvents(200);
+    fixture.foldEvents(0, events);
+    fixture.await(fixture.getStore().flush());
+    SimulatedDisk disk = fixture.getMachine().getDisk();
+    byte[] manifest = disk.readAll(MANIFEST_PATH);
+    List<String> segmentPaths = fixture.listPaths(".segment");
+    disk.loseFile(MANIFEST_PATH);
+    disk.loseFile(DUPLICATE_PATH);
+
+    for (int restart = 0; restart < 2; restart++) {
+      fixture.restartAfterPowerCut();
+      fixture.getSimulation().runFor(60_000);
+      assertThat(fixture.listPaths(".segment")).isNotEmpty().isEqualTo(segmentPaths);
+      assertThat(fixture.getStore().isReadable()).isFalse();
+    }
+
+    disk.writeAtomically(MANIFEST_PATH, manifest);
+    fixture.restartAfterPowerCut();
+    fixture.assertContents(events);
+  }
+
+  @Test
+  void crashInTheFirstFlushIsNotALostManifest() {
+    for (int operationCount = 0; operationCount < 60; operationCount++) {
+      StoreFixture store = new StoreFixture(operationCount, Settings.DEFAULTS);
+      SimulatedDisk disk = store.getMachine().getDisk();
+      store.foldEvents(0, List.of(createClick("first")));
+      disk.scheduleCrash(operationCount, store.getMachine()::cutPower);
+      var _ = store.getStore().flush();
+      store.getSimulation().runFor(1_000);
+      disk.cancelCrash();
+
+      store.restartAfterPowerCut();
+
+      assertThat(store.getStore().getCorruption()).as("operationCount=%d", operationCount).isNull();
+    }
+  }
+
   /** The start after the crash deletes the files that only a newer duplicate names. */
   @Test
   void duplicateIsUsableAfterACrashAtEachStepOfAFlush() throws IOException {

@@ -26,10 +26,19 @@ public final class ManifestFile {
   /** Starts the names of the two history files. */
   static final String HISTORY_PREFIX = "history-";
 
+  /**
+   * An empty file that is created after the first manifest. It distinguishes a lost manifest from
+   * an interrupted first flush, whose files are deleted.
+   */
+  static final String MARKER_NAME = "committed";
+
+  private static final String MARKER_PATH = StoreDirectory.getPath(MARKER_NAME);
+
   private static final Logger LOG = LoggerFactory.getLogger(ManifestFile.class);
 
   private final Disk disk;
   private long historyNumber;
+  private boolean hasMarker;
 
   /** What the history describes; null if it has not been written since the start. */
   private @Nullable Contents history;
@@ -57,13 +66,20 @@ public final class ManifestFile {
     this.disk = disk;
   }
 
-  /** Returns the stored manifest, or {@link #salvageSealedDays} if there is none. */
+  /**
+   * Returns the stored manifest, or {@link #salvageSealedDays} if none is known to have existed.
+   */
   public Manifest readManifest() throws IOException {
     Part main = getFile(Manifest.FILE_NAME).readValue();
+    hasMarker = disk.exists(MARKER_PATH);
     if (main == null) {
+      if (hasMarker) {
+        throw new NoSuchFileException(Manifest.FILE.path());
+      }
       return salvageSealedDays();
     }
     Manifest older = main.historyNumber() == 0 ? Manifest.EMPTY : readHistory(main.historyNumber());
+    createMarker();
     historyNumber = main.historyNumber();
     historyNames = older.listFileNames();
     mainNames = main.toManifest().listFileNames();
@@ -92,6 +108,7 @@ public final class ManifestFile {
     }
     Manifest main = Manifest.describeContents(contents.removeHistory()).prependFiles(unopened);
     getFile(Manifest.FILE_NAME).writeValue(Part.of(main, newNumber));
+    createMarker();
     history = newHistory;
     historyNumber = newNumber;
     historyNames = newHistoryNames;
@@ -135,6 +152,19 @@ public final class ManifestFile {
     getFile(Manifest.FILE_NAME).repairFiles();
     if (historyNumber > 0) {
       getHistoryFile(historyNumber).repairFiles();
+    }
+  }
+
+  /** The manifest must be durable. After a failure, as on a full disk, the next commit retries. */
+  private void createMarker() {
+    if (!hasMarker) {
+      try {
+        disk.create(MARKER_PATH).close();
+        disk.syncDirectory(StoreDirectory.PATH);
+        hasMarker = true;
+      } catch (IOException e) {
+        LOG.warn("Cannot create path={}: {}", MARKER_PATH, e.toString());
+      }
     }
   }
 

@@ -41,6 +41,7 @@ public record Recovery(
           Manifest.FILE_NAME,
           CONFLICT_DIRECTORY_NAME,
           CorruptionMarker.FILE_NAME,
+          ManifestFile.MARKER_NAME,
           UnionFile.FILE_NAME);
 
   /** Opens the intact files that the manifest names, and deletes those that it does not name. */
