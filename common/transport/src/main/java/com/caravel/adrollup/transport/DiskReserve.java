@@ -29,22 +29,40 @@ public final class DiskReserve {
 
   /** Creates the reserve, or grows it, as far as the disk has space. */
   public static synchronized void fillReserve(Disk disk) {
-    try (DiskFile file = disk.exists(PATH) ? disk.open(PATH) : disk.create(PATH)) {
+    fillFile(disk, PATH, RESERVED_BYTES);
+  }
+
+  /** Creates the file at path, or grows it, up to sizeBytes or as far as the disk has space. */
+  public static void fillFile(Disk disk, String path, long sizeBytes) {
+    try (DiskFile file = disk.exists(path) ? disk.open(path) : disk.create(path)) {
       // A file system that compresses would reserve nothing for zeros.
       SplittableRandom random = new SplittableRandom(file.size());
       byte[] filler = new byte[STEP_BYTES];
       try {
-        while (file.size() < RESERVED_BYTES) {
+        while (file.size() < sizeBytes) {
           random.nextBytes(filler);
           file.append(ByteBuffer.wrap(filler));
+          // The writeback of many dirty pages would delay the fsync calls of other files.
+          if (file.size() < sizeBytes && file.size() % RESERVED_BYTES < STEP_BYTES) {
+            file.sync();
+          }
         }
       } finally {
         file.sync();
-        disk.syncDirectory("");
+        disk.syncDirectory(Disk.getParent(path));
       }
     } catch (IOException e) {
-      LOGGER.warn("Cannot reserve {} bytes of the disk: {}", RESERVED_BYTES, e.toString());
+      LOGGER.warn("Cannot reserve {} bytes of the disk: {}", sizeBytes, e.toString());
     }
+  }
+
+  public static boolean hasReserve(Disk disk) throws IOException {
+    return disk.exists(PATH);
+  }
+
+  /** Returns whether a write may have failed for lack of space. */
+  public static boolean isNearlyFull(Disk disk) throws IOException {
+    return disk.getUsableBytes() < RESERVED_BYTES;
   }
 
   /** Grows an existing reserve from which writes have taken space. Call it after a deletion. */
@@ -91,17 +109,29 @@ public final class DiskReserve {
     try {
       write.run();
     } catch (IOException e) {
-      if (!disk.exists(PATH) || disk.getUsableBytes() >= RESERVED_BYTES) {
+      if (!hasReserve(disk) || !isNearlyFull(disk)) {
         throw e;
       }
       writeFromReserve(disk, byteCount, minReserveBytes, write);
     }
   }
 
-  /** Releases space in steps, because another writer may take what one step has released. */
   private static synchronized void writeFromReserve(
       Disk disk, int byteCount, long minReserveBytes, Write write) throws IOException {
-    try (DiskFile reserve = disk.open(PATH)) {
+    try {
+      shrinkUntilWritten(disk, PATH, byteCount, minReserveBytes, write);
+    } finally {
+      fillReserve(disk);
+    }
+  }
+
+  /**
+   * Repeats write while it truncates the file at path to no less than minReserveBytes. It releases
+   * space in steps, because another writer may take what one step has released.
+   */
+  public static void shrinkUntilWritten(
+      Disk disk, String path, int byteCount, long minReserveBytes, Write write) throws IOException {
+    try (DiskFile reserve = disk.open(path)) {
       while (true) {
         if (reserve.size() > minReserveBytes) {
           reserve.truncate(Math.max(minReserveBytes, reserve.size() - byteCount - STEP_BYTES));
@@ -115,8 +145,6 @@ public final class DiskReserve {
           }
         }
       }
-    } finally {
-      fillReserve(disk);
     }
   }
 }

@@ -10,7 +10,14 @@ public record CompactionJob(List<Partition> inputs, Kind kind) {
     return inputs.getFirst().isSealed() && (kind == Kind.PURGE || kind == Kind.BUILD_CUBE);
   }
 
-  /** What replaces the inputs. */
+  /** Returns whether the job must write files in order to remove rows. */
+  public boolean rewritesForRetention() {
+    return kind == Kind.PURGE || kind == Kind.EXPIRE_SEGMENTS;
+  }
+
+  /**
+   * What replaces the inputs. Without space for all outputs, a purge or expiry takes one segment.
+   */
   public enum Kind {
     /** One partition of new segments without cancelled or purged rows, with its cube. */
     MERGE_SEGMENTS,

@@ -40,7 +40,7 @@ public record JobRunner(
             case MERGE_SEGMENTS, MERGE_SEGMENTS_ONLY -> mergeSegments(job, writer);
             case BUILD_CUBE -> List.of(buildCube(job.inputs(), writer));
             case PURGE -> purgePartition(job.inputs().getFirst(), writer);
-            case EXPIRE_SEGMENTS -> List.of(expireSegments(job.inputs(), writer));
+            case EXPIRE_SEGMENTS -> expirePartitions(job.inputs(), writer);
             case DELETE_CUBES ->
                 job.inputs().stream()
                     .map(input -> input.withFiles(input.segments(), null, input.purgedCount()))
@@ -61,22 +61,41 @@ public record JobRunner(
 
   private List<Partition> purgePartition(Partition input, PartitionWriter writer)
       throws IOException {
+    List<Segment> affected = input.segments().stream().filter(this::hasPurgedRows).toList();
+    if (affected.isEmpty()) {
+      return List.of(
+          input.withFiles(input.segments(), input.rollups(), retention.purgedAdvertisers().size()));
+    }
+    // A cube's build also writes temporary tables.
+    boolean isIncremental =
+        !input.hasArchivedRows()
+            && directory.getDisk().getUsableBytes()
+                < 2 * sumFileBytes(List.of(input.withFiles(affected, input.rollups(), 0)));
+    List<Segment> rewritten = isIncremental ? affected.subList(0, 1) : affected;
     List<Segment> segments = new ArrayList<>();
     for (Segment segment : input.segments()) {
       cubes.cancellationCheck().run();
-      boolean hasPurgedRows =
-          segment.createRuns(null).stream()
-              .anyMatch(run -> retention.isPurged(run.getAdvertiser()));
       segments.addAll(
-          hasPurgedRows
+          rewritten.contains(segment)
               ? writeMergedSegments(List.of(segment), Integer.MAX_VALUE, writer)
               : List.of(segment));
     }
-    return segments.equals(input.segments())
-        ? List.of(
-            input.withFiles(
-                input.segments(), input.rollups(), retention.purgedAdvertisers().size()))
+    // Further jobs purge the other segments, and then build the cube and seal the day again.
+    return isIncremental && !segments.isEmpty()
+        ? List.of(new Partition(List.copyOf(segments), null, input.purgedCount()))
         : createOutputs(input, segments, input.rollups() != null, writer);
+  }
+
+  private boolean hasPurgedRows(Segment segment) {
+    cubes.cancellationCheck().run();
+    return segment.createRuns(null).stream()
+        .anyMatch(run -> retention.isPurged(run.getAdvertiser()));
+  }
+
+  private static long sumFileBytes(List<Partition> partitions) {
+    return Partition.listFiles(partitions).stream()
+        .mapToLong(file -> file.getEntry().sizeBytes())
+        .sum();
   }
 
   /** Returns one partition of segments, which have no purged rows, or none if there are none. */
@@ -142,6 +161,34 @@ public record JobRunner(
             segments,
             writer.addSummary(cubes.buildCube(segments)),
             inputs.stream().mapToInt(Partition::purgedCount).min().orElseThrow());
+  }
+
+  /**
+   * Expires only one segment if the disk may lack space for all rollups. A later job that has the
+   * space merges the resulting rollups with those of the remaining segments.
+   */
+  private List<Partition> expirePartitions(List<Partition> inputs, PartitionWriter writer)
+      throws IOException {
+    Partition first =
+        inputs.stream()
+            .filter(input -> !input.hasExpired() && !input.hasArchivedRows())
+            .findFirst()
+            .orElse(null);
+    if (first == null || directory.getDisk().getUsableBytes() >= sumFileBytes(inputs)) {
+      return List.of(expireSegments(inputs, writer));
+    }
+    List<Segment> segments = first.segments();
+    List<Partition> outputs = new ArrayList<>(inputs);
+    outputs.remove(first);
+    outputs.add(
+        expireSegments(
+            List.of(first.withFiles(segments.subList(0, 1), null, first.purgedCount())), writer));
+    if (segments.size() > 1) {
+      outputs.add(
+          new Partition(
+              List.copyOf(segments.subList(1, segments.size())), null, first.purgedCount()));
+    }
+    return outputs;
   }
 
   private Partition expireSegments(List<Partition> inputs, PartitionWriter writer)

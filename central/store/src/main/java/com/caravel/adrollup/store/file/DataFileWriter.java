@@ -7,7 +7,6 @@ import com.caravel.adrollup.store.column.ByteOutput;
 import com.caravel.adrollup.store.column.ByteSink;
 import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.transport.DiskFile;
-import com.caravel.adrollup.transport.DiskReserve;
 import com.caravel.adrollup.transport.MappedFile;
 import java.io.Closeable;
 import java.io.IOException;
@@ -37,19 +36,15 @@ public final class DataFileWriter implements ByteSink, Closeable {
   private final @Nullable MessageDigest contentDigest;
   private long position;
   private long syncedPosition;
+  private long appendedBytes;
+  private boolean isAppending;
   private boolean finished;
-  private boolean usesReserve;
 
   public DataFileWriter(StoreDirectory directory, String extension) throws IOException {
     this.directory = directory;
     name = directory.createFileName(extension);
     contentDigest = directory.hashesFiles() ? Checksums.createSha256() : null;
     file = directory.getDisk().create(StoreDirectory.getPath(name));
-  }
-
-  /** Lets later writes take space from the {@link DiskReserve}, for a file that frees space. */
-  public void allowReserve() {
-    usesReserve = true;
   }
 
   @Override
@@ -135,20 +130,17 @@ public final class DataFileWriter implements ByteSink, Closeable {
     if (contentDigest != null) {
       contentDigest.update(source, 0, byteCount);
     }
-    if (usesReserve) {
-      long sizeBytes = file.size();
-      DiskReserve.runAppend(
-          directory.getDisk(),
-          byteCount,
-          () -> {
-            // A failed attempt may have appended a prefix.
-            if (file.size() > sizeBytes) {
-              file.truncate(sizeBytes);
-            }
-            file.append(ByteBuffer.wrap(source, 0, byteCount));
-          });
-    } else {
-      file.append(ByteBuffer.wrap(source, 0, byteCount));
-    }
+    directory.runWrite(
+        byteCount,
+        () -> {
+          // A failed attempt may have appended a prefix.
+          if (isAppending) {
+            file.truncate(appendedBytes);
+          }
+          isAppending = true;
+          file.append(ByteBuffer.wrap(source, 0, byteCount));
+          isAppending = false;
+        });
+    appendedBytes += byteCount;
   }
 }

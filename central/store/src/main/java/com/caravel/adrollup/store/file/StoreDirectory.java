@@ -17,13 +17,16 @@ import org.slf4j.LoggerFactory;
  * The directory of a store's files. Thread-safe.
  *
  * @param hashesFiles whether the files written through this instance get a content hash
+ * @param usesReserve whether they may take space from the reserve
  */
 public record StoreDirectory(
     NodeEnvironment environment,
     Archive archive,
     CorruptionListener corruptionListener,
     FileMappings mappings,
-    boolean hashesFiles) {
+    StoreReserve reserve,
+    boolean hashesFiles,
+    boolean usesReserve) {
   public static final String PATH = "store";
 
   private static final Logger LOG = LoggerFactory.getLogger(StoreDirectory.class);
@@ -40,13 +43,46 @@ public record StoreDirectory(
         archive,
         corruptionListener,
         new FileMappings(environment, corruptionListener),
-        /* hashesFiles= */ false);
+        new StoreReserve(environment.disk()),
+        /* hashesFiles= */ false,
+        /* usesReserve= */ false);
   }
 
   /** Returns the directory through which to write the files of a sealed day. */
   public StoreDirectory withContentHashes() {
     return new StoreDirectory(
-        environment, archive, corruptionListener, mappings, /* hashesFiles= */ true);
+        environment,
+        archive,
+        corruptionListener,
+        mappings,
+        reserve,
+        /* hashesFiles= */ true,
+        usesReserve);
+  }
+
+  /** Returns the directory through which to write the files that an expiry or purge needs. */
+  public StoreDirectory withReserve() {
+    return new StoreDirectory(
+        environment,
+        archive,
+        corruptionListener,
+        mappings,
+        reserve,
+        hashesFiles,
+        /* usesReserve= */ true);
+  }
+
+  /**
+   * Runs a write of about byteCount bytes. Unless it may use the reserve, it gets only the space
+   * that the reserve does not need. Blocks.
+   */
+  public void runWrite(int byteCount, DiskReserve.Write write) throws IOException {
+    if (usesReserve) {
+      reserve.runBorrowingWrite(byteCount, write);
+    } else {
+      reserve.repaySpace();
+      write.run();
+    }
   }
 
   public static String getPath(String fileName) {

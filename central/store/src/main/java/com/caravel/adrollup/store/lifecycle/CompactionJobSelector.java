@@ -67,6 +67,17 @@ final class CompactionJobSelector {
             >= environment.settings().getMillis(ArchiveSettings.AFTER);
   }
 
+  /** Returns whether the day has expired, or has a local partition that is yet to be purged. */
+  boolean mayNeedRemoval(long dayStartMs) {
+    Retention retention = state.getView().getDurableRetention();
+    return dayStartMs < retention.rawFloorMs()
+        || getDay(dayStartMs).stream()
+            .anyMatch(
+                partition ->
+                    partition.purgedCount() < retention.purgedAdvertisers().size()
+                        && !partition.hasArchivedRows());
+  }
+
   /** Returns a job that removes what retention no longer keeps. */
   Optional<CompactionJob> selectRemoval(List<Partition> available, boolean needsSpace) {
     Retention retention = state.getView().getDurableRetention();

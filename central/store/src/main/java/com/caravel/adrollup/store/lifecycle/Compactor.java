@@ -80,6 +80,10 @@ final class Compactor {
   private boolean timerScheduled;
   private boolean awaitingRetry;
   private boolean hasLastExpiryFailed;
+
+  /** If set, long jobs run one at a time, because the reserve has space for only one. */
+  private boolean hasLastLongJobFailed;
+
   private boolean reservesDays;
 
   Compactor(StoreState state) {
@@ -168,7 +172,7 @@ final class Compactor {
     }
     JobRunner runner =
         new JobRunner(
-            cubes.directory(),
+            job.rewritesForRetention() ? cubes.directory().withReserve() : cubes.directory(),
             limits.compactionPolicy(),
             limits.rollupMemoryBytes(),
             state.getView().getDurableRetention(),
@@ -327,9 +331,13 @@ final class Compactor {
     long firstDayMs = state.hasCurrentZones() ? Long.MIN_VALUE : consideredRetention.rawFloorMs();
     List<Long> dayStartsMs =
         new ArrayList<>(activityByDay.tailMap(firstDayMs, true).descendingKeySet());
+    Set<Long> removalDays =
+        dayStartsMs.stream().filter(selector::mayNeedRemoval).collect(Collectors.toSet());
     // Deletions come first, because on a full disk every other job fails and postpones the rest.
     dayStartsMs.sort(
         Comparator.comparing((Long dayMs) -> dayMs >= consideredRetention.rollupFloorMs())
+            .thenComparing(dayMs -> !removalDays.contains(dayMs))
+            .thenComparingLong(dayMs -> getActivity(dayMs).getRemovalFailureTimeMs())
             .thenComparing(dayMs -> dayMs >= consideredRetention.rawFloorMs()));
     for (long dayStartMs : dayStartsMs) {
       DayActivity activity = getActivity(dayStartMs);
@@ -432,7 +440,7 @@ final class Compactor {
         Math.min(MAX_RUNNING_JOBS, state.getLoop().getParallelism(WorkerPool.BACKGROUND));
     boolean allowsLongJob =
         pause == null
-            && runningLongJobCount < Math.max(1, maxJobCount / 2)
+            && runningLongJobCount < (hasLastLongJobFailed ? 1 : Math.max(1, maxJobCount / 2))
             && state.getMonotonicMs() >= longJobTimeMs;
     return runningJobCount.get() < maxJobCount && (!isLong || allowsLongJob);
   }
@@ -451,6 +459,13 @@ final class Compactor {
                       job.inputs().forEach(busyPartitions::remove);
                       runningLongJobCount -= isLong ? 1 : 0;
                       runningJobCount.decrementAndGet();
+                      if (isLong) {
+                        hasLastLongJobFailed = failure != null;
+                      }
+                      if (job.rewritesForRetention()) {
+                        getActivity(job.inputs().getFirst().getDayStartMs())
+                            .recordRemoval(failure == null);
+                      }
                       if (job.kind() == CompactionJob.Kind.EXPIRE_SEGMENTS) {
                         hasLastExpiryFailed = failure != null;
                       }

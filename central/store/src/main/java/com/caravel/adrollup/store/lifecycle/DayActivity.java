@@ -18,6 +18,7 @@ final class DayActivity {
   private final StoreState state;
   private long idleTimeMs = Long.MIN_VALUE;
   private long checkTimeMs = Long.MIN_VALUE;
+  private long removalFailureTimeMs = Long.MIN_VALUE;
   private long growthTimeMs;
 
   /** The rows added since growthTimeMs. */
@@ -49,6 +50,15 @@ final class DayActivity {
 
   void setReserved(List<Partition> partitions) {
     reserved = partitions;
+  }
+
+  /** Records the end of an expiry or purge. After a failure, those of other days come first. */
+  void recordRemoval(boolean succeeded) {
+    removalFailureTimeMs = succeeded ? Long.MIN_VALUE : state.getMonotonicMs();
+  }
+
+  long getRemovalFailureTimeMs() {
+    return removalFailureTimeMs;
   }
 
   boolean isIdle(long nowMs) {

@@ -7,6 +7,7 @@ import com.caravel.adrollup.store.compaction.PartitionWriter;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
 import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.row.DigestAccumulator;
@@ -26,10 +27,10 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,12 +43,21 @@ final class Flusher {
   /** The first task also has the late rows, and its dense segment must still be large. */
   private static final double TASK_SIZE_MARGIN = 1.1;
 
+  /** An append to the dictionary, whose size is unknown, borrows space in steps of this size. */
+  private static final int DICTIONARY_STEP_BYTES = 4 << 20;
+
   private final StoreState state;
   private final Consumer<List<Partition>> flushListener;
   private final AtomicLong flushCount = new AtomicLong();
   private Progress frozenProgress = Progress.EMPTY;
   private Retention requestedRetention = Retention.KEEP_ALL;
   private volatile @Nullable String writeError;
+
+  /** The number of advertisers that were purged before the frozen memtable got its first row. */
+  private int frozenPurgedCount;
+
+  /** The same for the active memtable. */
+  private int activePurgedCount;
 
   /** The start of the UTC day on which the active dictionary generation was last flushed. */
   private long generationDayMs;
@@ -56,6 +66,7 @@ final class Flusher {
     this.state = state;
     this.flushListener = flushListener;
     StoreView view = state.getView();
+    activePurgedCount = view.progress().retention().purgedAdvertisers().size();
     // The start of a recovered generation is not stored, but it lasted at most one day.
     generationDayMs =
         view.version().getContents().partitions().stream()
@@ -67,8 +78,8 @@ final class Flusher {
 
   /**
    * Returns whether the dictionary generation is from another UTC day, has lost all its rows, as to
-   * sealing, or has a corrupt log. Ending it at midnight keeps nearly all rows of a day in one
-   * generation.
+   * sealing, has a purged advertiser, or has a corrupt log. Ending it at midnight keeps nearly all
+   * rows of a day in one generation.
    */
   boolean isGenerationDue() {
     StoreView view = state.getView();
@@ -79,6 +90,7 @@ final class Flusher {
             file ->
                 generationDayMs != getCurrentDayMs()
                     || !view.version().getContents().usesDictionary(file.dictionary())
+                    || view.getDurableRetention().hasPurgedAdvertiser(file.dictionary())
                     || isCorrupt(file))
         .isPresent();
   }
@@ -97,8 +109,8 @@ final class Flusher {
     return state.getView().flushing() == null ? null : writeError;
   }
 
-  /** Makes a failed flush commit the floors of retention, so that earlier days free their space. */
-  void requestFloors(Retention retention) {
+  /** Makes a failed flush commit retention, so that compaction frees space. */
+  void requestRetention(Retention retention) {
     requestedRetention = requestedRetention.union(retention);
   }
 
@@ -113,6 +125,8 @@ final class Flusher {
     }
     generationDayMs = getCurrentDayMs();
     frozenProgress = view.progress();
+    frozenPurgedCount = activePurgedCount;
+    activePurgedCount = frozenProgress.retention().purgedAdvertisers().size();
     writeError = null;
     state.setView(
         view.withMemtables(
@@ -131,23 +145,22 @@ final class Flusher {
             written ->
                 written
                     ? CompletableFuture.completedFuture(true)
-                    : commitFloors().thenApply(_ -> false));
+                    : commitRetention().thenApply(_ -> false));
   }
 
   /**
-   * Nothing before the rollup floor is kept, so it may become durable before the unflushed rows.
-   * The raw floor stops at their first day: after a crash, it would keep their replay out of the
-   * rollups.
+   * Nothing of a purged advertiser or before the rollup floor is kept, so both may become durable
+   * before the unflushed rows. The raw floor stops at their first day: after a crash, it would keep
+   * their replay out of the rollups.
    */
-  private CompletableFuture<?> commitFloors() {
+  private CompletableFuture<?> commitRetention() {
     long rollupFloorMs = requestedRetention.rollupFloorMs();
-    long rawFloorMs =
-        state.getView().listMemtables().stream()
-            .filter(memtable -> memtable.getRowCount() > 0)
-            .mapToLong(memtable -> Grain.DAY.getCellStart(memtable.getMinTimeMs()))
-            .reduce(requestedRetention.rawFloorMs(), Math::min);
+    long rawFloorMs = findCommittableRawFloorMs();
     Retention retention =
-        new Retention(Math.max(rawFloorMs, rollupFloorMs), rollupFloorMs, Set.of());
+        new Retention(
+            Math.max(rawFloorMs, rollupFloorMs),
+            rollupFloorMs,
+            requestedRetention.purgedAdvertisers());
     Retention durable = state.getView().getDurableRetention();
     if (!state.isUsable() || durable.union(retention).equals(durable)) {
       return CompletableFuture.allOf();
@@ -161,12 +174,34 @@ final class Flusher {
         .thenRun(() -> flushListener.accept(List.of()));
   }
 
+  private long findCommittableRawFloorMs() {
+    return state.getView().listMemtables().stream()
+        .filter(memtable -> memtable.getRowCount() > 0)
+        .mapToLong(memtable -> Grain.DAY.getCellStart(memtable.getMinTimeMs()))
+        .reduce(requestedRetention.rawFloorMs(), Math::min);
+  }
+
+  /** A flush may use the reserve if an expiry waits for it. */
+  private StoreDirectory selectDirectory() {
+    long committableFloorMs =
+        Math.max(findCommittableRawFloorMs(), requestedRetention.rollupFloorMs());
+    long durableFloorMs = state.getView().getDurableRetention().rawFloorMs();
+    // Earlier days expire first, because they need the reserve too, and return it.
+    boolean isAwaited =
+        committableFloorMs <= durableFloorMs
+            && durableFloorMs < requestedRetention.rawFloorMs()
+            && state.getView().version().getDays(Long.MIN_VALUE, durableFloorMs).values().stream()
+                .flatMap(List::stream)
+                .allMatch(Partition::hasExpired);
+    return isAwaited ? state.getDirectory().withReserve() : state.getDirectory();
+  }
+
   private CompletableFuture<Boolean> writeMemtable(MemtableView memtable) {
     if (memtable.getRowCount() == 0) {
       return commitFlush(memtable, List.of());
     }
-    // The retention of the previous flush was in force for all rows of this one.
-    int purgedCount = state.getView().getDurableRetention().purgedAdvertisers().size();
+    int purgedCount = frozenPurgedCount;
+    StoreDirectory directory = selectDirectory();
     EventLoop loop = state.getLoop();
     double minTaskRows =
         TASK_SIZE_MARGIN * state.getLimits().compactionPolicy().getLargeSegmentRows();
@@ -174,7 +209,8 @@ final class Flusher {
         Math.clamp(
             (long) (memtable.getRowCount() / minTaskRows), 1, loop.getParallelism(WorkerPool.FOLD));
     List<Partition> partitions = new ArrayList<>();
-    return loop.offload(WorkerPool.FOLD, () -> planTasks(memtable, taskCount, purgedCount))
+    return loop.offload(
+            WorkerPool.FOLD, () -> planTasks(directory, memtable, taskCount, purgedCount))
         .thenCompose(
             tasks ->
                 Futures.collectAll(
@@ -190,7 +226,8 @@ final class Flusher {
 
   /** Sorts memtable, and returns up to taskCount tasks that each write one time range of it. */
   private List<Callable<List<Partition>>> planTasks(
-      MemtableView memtable, int taskCount, int purgedCount) throws IOException {
+      StoreDirectory directory, MemtableView memtable, int taskCount, int purgedCount)
+      throws IOException {
     Dictionary dictionary = memtable.getDictionary();
     if (dictionary != state.getView().active().getDictionary()) {
       convertDictionary(dictionary);
@@ -211,7 +248,7 @@ final class Flusher {
               runs, Objects.requireNonNullElse(taskEndsMs.lower(toMs), Long.MIN_VALUE), toMs);
       tasks.add(
           () -> {
-            try (PartitionWriter writer = new PartitionWriter(state.getDirectory())) {
+            try (PartitionWriter writer = new PartitionWriter(directory)) {
               return writer.finishPartitions(
                   writer.writeSegments(dictionary, taskRuns, boundariesMs, digests).stream()
                       .map(segment -> new Partition(List.of(segment), null, purgedCount))
@@ -255,9 +292,12 @@ final class Flusher {
             .findDictionaryFile(dictionary)
             .filter(file -> !isCorrupt(file))
             .orElseGet(() -> DictionaryFile.createEmpty(state.getDirectory(), dictionary));
+    StoreDirectory directory = selectDirectory();
     return state
         .getLoop()
-        .offload(WorkerPool.DISK, () -> partitions.isEmpty() ? oldFile : appendDictionary(oldFile))
+        .offload(
+            WorkerPool.DISK,
+            () -> partitions.isEmpty() ? oldFile : appendDictionary(directory, oldFile))
         .handle(
             (newFile, failure) ->
                 failure == null || reportFailure(failure)
@@ -270,9 +310,12 @@ final class Flusher {
                     : discardPartitions(partitions));
   }
 
-  private DictionaryFile appendDictionary(DictionaryFile file) throws IOException {
+  private DictionaryFile appendDictionary(StoreDirectory directory, DictionaryFile file)
+      throws IOException {
     try {
-      return file.saveNewTuples(state.getDirectory());
+      AtomicReference<DictionaryFile> saved = new AtomicReference<>(file);
+      directory.runWrite(DICTIONARY_STEP_BYTES, () -> saved.set(file.saveNewTuples(directory)));
+      return Objects.requireNonNull(saved.get());
     } catch (IOException e) {
       if (file.entry().sizeBytes() == 0) {
         state.getDirectory().deleteLater(List.of(file.entry().name()));

@@ -77,6 +77,8 @@ public final class LogStructuredStore implements ShardStore {
             new DictionaryConverter(state, flusher, scheduler)::runStep)
         .runStep();
     new PeriodicTask(state, "update of the union of dictionaries", unionUpdater::runStep).runStep();
+    new PeriodicTask(state, "resizing of the reserve", new ReserveResizer(state)::runStep)
+        .runStep();
     archiver = new Archiver(state, compactor);
     new PeriodicTask(state, "archiving of a segment", archiver::runStep).scheduleStep();
     new PeriodicTask(state, "scrub of the archive", archiver::runScrubStep).scheduleStep();
@@ -374,7 +376,7 @@ public final class LogStructuredStore implements ShardStore {
 
   @Override
   public CompletableFuture<Retention> applyRetention(Retention retention) {
-    flusher.requestFloors(retention);
+    flusher.requestRetention(retention);
     FoldRequest request =
         new FoldRequest(
             List.of(),

@@ -58,7 +58,6 @@ public final class RollupWriter implements Closeable {
     this.memoryBytes = memoryBytes;
     buffers = createBuffers(memoryBytes);
     file = new DataFileWriter(directory, RollupFile.EXTENSION);
-    file.allowReserve();
   }
 
   /** Returns buffers that keep each input file's blocks, which small sections share. */

@@ -3,6 +3,7 @@ package com.caravel.adrollup.store.version;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.dictionary.UnionFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.file.StoreReserve;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.UnreadableFileException;
@@ -42,6 +43,7 @@ public record Recovery(
           CONFLICT_DIRECTORY_NAME,
           CorruptionMarker.FILE_NAME,
           ManifestFile.MARKER_NAME,
+          StoreReserve.FILE_NAME,
           UnionFile.FILE_NAME);
 
   /** Opens the intact files that the manifest names, and deletes those that it does not name. */
@@ -51,6 +53,7 @@ public record Recovery(
     disk.createDirectory(StoreDirectory.PATH);
     // A process that was killed may have renamed the manifest without making that durable.
     disk.syncDirectory(StoreDirectory.PATH);
+    directory.reserve().recoverFile();
     CorruptionMarker marker = CorruptionMarker.read(disk);
     Manifest manifest;
     String manifestProblem = null;
