@@ -6,6 +6,7 @@
 while every peer is ready or damaged, and the empty replica needs an intact peer to become ready.
 
 **Result.** In simulation the shard recovers. The empty replica folds both batches from the site, and its rows complete each rebuild's union.
+Real nodes recover too, with one damaged peer lagging.
 A change that let the rebuild ask the site was built, and removed because the test passes without it.
 
 If the site no longer has those batches either, both days stay damaged and the empty replica answers nothing. Each batch then has no intact copy,

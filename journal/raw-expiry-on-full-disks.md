@@ -11,11 +11,14 @@
 - After a failed flush, the store commits the raw floor up to the first day with unflushed rows. Beyond that day, their replay after a crash would miss the rollups.
 - Expiry precedes other compaction, and its rollups may take half of the node's reserve. Each deletion refills the reserve.
 - After a failed expiry, the cubes of the expired days are deleted first. The rollups are computed from the rows, and this space grows with the data, unlike the reserve.
+- With less free space than the day's files, a job expires one segment, within the [store's reserve](purge-on-full-disks.md). A later job that has the space merges those rollups with the rest.
+- A flush may borrow the reserves if its rows keep the raw floor from rising, once the earlier days have expired.
 
-**Open.** Nothing is freed if one day's rollups exceed the reserve's share and the cubes together, or if pending flushes take the cubes' space first.
-Days from the first one with unflushed rows stay too. Expiring one segment at a time would bound the space, but was not built.
+On full real disks with unflushed rows of that day, 41 MB of segments became 21 MB of rollups, and all replicas were ready again.
 
-**Cost.** Each deletion of store files reads the size of the reserve. Reports on an expired day without a cube scan its rows until the rollups exist. Neither was measured.
+**Open.** Nothing is freed if the oldest day has unflushed rows and their flush exceeds the reserves, or on a disk that filled before it had a reserve.
+Rollups that are larger than their rows cannot free space.
 
-**Tests.** In `FullDiskTest`: `expiryOfOnlyRawRowsBorrowsTheReserve`, `expiryOfOnlyRawRowsUsesTheSpaceOfTheirCubes` and `failedFlushCommitsTheRawFloorOnlyUpToTheDayOfItsRows`.
-`expiryOfOnlyRawRowsNeedsNeitherReserveNorCubes` is expected to fail.
+**Cost.** Each deletion of store files reads the size of the reserve. Reports on an expired day without a cube scan its rows until the rollups exist. A day that expires by segments can keep several rollup files, which repeat some sums. None of this was measured.
+
+**Tests.** `FullDiskTest`. `expiryOfOnlyRawRowsNeedsNeitherReserveNorCubes` and `expiryOfOnlyRawRowsNeedsNoSpaceForALargeFlush` are expected to fail.

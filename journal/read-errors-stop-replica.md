@@ -9,6 +9,6 @@
 **Why the node halts.** The error can surface after any `try` around the read has ended: between two updates of a memtable, or in a `finally` block that releases
 a reference. No handler can tell which invariants then hold, and going on could flush a half-applied fold. Touching the page by a system call first leaves a race with its eviction.
 
-**Not built.** Reading without mappings would remove the halt, so a fix exists. That costs a system call for each block, dictionary element and filter probe, and replaces the store's whole read path.
+**Not built.** The halt is an accepted limit, like that after a failed fsync: it is the crash of one replica, which a shard tolerates. Reading without mappings would remove the halt, so a fix exists. That costs a system call for each block, dictionary element and filter probe, and replaces the store's whole read path.
 
 **Test.** `ThreadedStoreTest.unreadableMappedPageDamagesOnlyItsDay`, which is expected to fail.

@@ -6,6 +6,10 @@
 
 **Cause.** A stream's id is random, so no floor can stand for all old streams.
 
+**Failed attempt.** Each node kept one stream for life. After a start it waited until it had caught up with both peers, and continued after the highest offset that any of the three knew.
+In 4 of 200 simulator seeds, a replica then covered a batch without having its events. The design reuses an offset if an unacknowledged batch is mirrored and then vanishes from its only site disk; the four seeds were not traced.
+Only the central site knows such an offset, and a cut-off site must accept events. The change was removed.
+
 **Considered, not built.** A replica cannot drop a stream on its own. Peers, backups, statements and clients' log positions still name it, and would take its batches for missing.
 Dropping needs ordered ids and a floor that all of these agree on, which is a new protocol.
 

@@ -8,6 +8,10 @@ import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.SimulatedDisk;
+import com.caravel.adrollup.store.dictionary.DictionaryFile;
+import com.caravel.adrollup.store.file.CorruptionListener;
+import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.transport.DiskReserve;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,6 +29,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullDiskTest {
   private static final long PURGED_ADVERTISER = 1;
+  private static final Retention PURGE =
+      new Retention(Long.MIN_VALUE, Long.MIN_VALUE, Set.of(PURGED_ADVERTISER));
   private static final long RAW_FLOOR_MS =
       RandomEvents.FIRST_TIME_MS + Duration.ofDays(2).toMillis();
   private static final Retention RAW_EXPIRY = new Retention(RAW_FLOOR_MS, Long.MIN_VALUE, Set.of());
@@ -144,11 +150,7 @@ class FullDiskTest {
     large.getSimulation().runFor(20_000);
     assertThat(large.getStore().getStatus().writeError()).contains("No space left");
 
-    var _ =
-        large
-            .getStore()
-            .applyRetention(
-                new Retention(Long.MIN_VALUE, Long.MIN_VALUE, Set.of(PURGED_ADVERTISER)));
+    var _ = large.getStore().applyRetention(PURGE);
     large.getSimulation().runFor(120_000);
 
     storedEvents.removeIf(event -> event.advertiser() == PURGED_ADVERTISER);
@@ -240,6 +242,68 @@ class FullDiskTest {
     try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
       assertThat(snapshot.getRetention().rawFloorMs()).isEqualTo(dayStartMs);
     }
+  }
+
+  @Test
+  void purgeRemovesDictionaryValuesFromAFullDisk() throws IOException {
+    fixture.foldEvents(
+        0,
+        List.of(
+            Event.builder("purged", RAW_FLOOR_MS, EventType.CLICK, PURGED_ADVERTISER).build(),
+            Event.builder("kept", RAW_FLOOR_MS, EventType.CLICK, PURGED_ADVERTISER + 1).build()));
+    fixture.await(fixture.getStore().compact());
+    assertThat(fixture.listPaths(".dictionary")).isNotEmpty();
+    fillDisk(fixture);
+
+    var _ = fixture.getStore().applyRetention(PURGE);
+    fixture.getSimulation().runFor(120_000);
+
+    assertThat(fixture.listPaths(".dictionary")).isEmpty();
+    var directory = new StoreDirectory(fixture.getEnvironment(), CorruptionListener.NONE);
+    assertThat(
+            DictionaryFile.openAll(
+                directory, Manifest.FILE.read(directory.getDisk()).dictionaries()))
+        .isNotEmpty()
+        .noneMatch(file -> PURGE.hasPurgedAdvertiser(file.dictionary()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A segment is deleted only after its copy is written; see journal/purge-on-full-disks.md",
+      withExceptions = AssertionError.class)
+  void purgeNeedsNoReserve() {
+    storedEvents.clear();
+    storedEvents.addAll(createLargeEvents(1_000, /* hasLargeRollups= */ false));
+    StoreFixture full = createFullStore(/* hasReserve= */ false, /* hasCubes= */ false);
+
+    var _ = full.getStore().applyRetention(PURGE);
+    full.getSimulation().runFor(60_000);
+
+    assertThat(full.getStore().getStatus().eventCount()).isEqualTo(900);
+  }
+
+  @Test
+  void sealingDoesNotStartWithoutSpaceForTheDictionary() {
+    fixture.foldEvents(
+        0,
+        createLargeEvents(500, /* hasLargeRollups= */ false).stream()
+            .map(
+                event ->
+                    Event.builder("id", event.eventTimeMs(), EventType.CLICK, 7)
+                        .setPublisher(event.eventId())
+                        .build())
+            .toList());
+    StoreStatus status = fixture.await(fixture.getStore().compact());
+    SimulatedDisk disk = fixture.getMachine().getDisk();
+    long fileBytes = status.rawBytes() + status.filterBytes() + status.rollupBytes();
+    disk.setTotalBytes(disk.getTotalBytes() - disk.getUsableBytes() + 2 * fileBytes);
+
+    CompletableFuture<?> result =
+        fixture.getStore().startSealing().sealDay(RandomEvents.FIRST_TIME_MS);
+    fixture.getSimulation().runFor(5_000);
+
+    assertThat(result.exceptionNow()).hasMessageContaining("Sealing needs");
   }
 
   @Test

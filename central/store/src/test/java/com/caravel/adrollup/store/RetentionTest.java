@@ -9,7 +9,9 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.store.rollup.CellGrid;
+import com.caravel.adrollup.transport.DiskReserve;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -29,6 +31,52 @@ class RetentionTest {
   private static final long ROLLUP_FLOOR_MS = RandomEvents.FIRST_TIME_MS + DAY_MS;
   private static final long RAW_FLOOR_MS = ROLLUP_FLOOR_MS + DAY_MS;
   private static final long PURGED_ADVERTISER = 0;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void removesOneSegmentAtATimeOnAFullDiskThroughCrashes(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    RandomEvents generator = new RandomEvents(random);
+    StoreFixture fixture = new StoreFixture(seed, StoreFixture.createSmallSettings(random));
+    List<Event> events = new ArrayList<>();
+    for (int offset = 0; offset < 3; offset++) {
+      List<Event> batch = generator.createEvents(600);
+      events.addAll(batch);
+      fixture.foldEvents(offset, batch);
+      fixture.await(fixture.getStore().compact());
+      if (offset == 1) {
+        fixture.await(fixture.getStore().startSealing().sealDay(ROLLUP_FLOOR_MS));
+        fixture.await(fixture.getStore().startSealing().sealDay(RAW_FLOOR_MS));
+      }
+    }
+    events.removeIf(event -> event.advertiser() == PURGED_ADVERTISER);
+    SimulatedDisk disk = fixture.getMachine().getDisk();
+    DiskReserve.fillReserve(disk);
+    disk.setTotalBytes(disk.getTotalBytes() - disk.getUsableBytes());
+
+    fixture.await(
+        fixture
+            .getStore()
+            .applyRetention(
+                new Retention(RAW_FLOOR_MS, ROLLUP_FLOOR_MS, Set.of(PURGED_ADVERTISER))));
+    for (int crash = 0; crash < 5; crash++) {
+      disk.scheduleCrash(1 + random.nextInt(150), fixture.getMachine()::cutPower);
+      fixture.getSimulation().runFor(10_000);
+      disk.cancelCrash();
+      fixture.restartAfterPowerCut();
+      assertRetained(fixture, events);
+      disk.setTotalBytes(disk.getTotalBytes() - disk.getUsableBytes());
+    }
+    fixture.getSimulation().runFor(120_000);
+
+    assertThat(fixture.getStore().getStatus().eventCount()).isEqualTo(countRawEvents(events));
+    assertRetained(fixture, events);
+    disk.setTotalBytes(SimulatedDisk.DEFAULT_TOTAL_BYTES);
+    fixture.getSimulation().runFor(60_000);
+    fixture.await(fixture.getStore().compact());
+    fixture.await(fixture.getStore().startSealing().sealDay(RAW_FLOOR_MS));
+    assertRetained(fixture, events);
+  }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})

@@ -70,7 +70,9 @@ public record JobRunner(
     boolean isIncremental =
         !input.hasArchivedRows()
             && directory.getDisk().getUsableBytes()
-                < 2 * sumFileBytes(List.of(input.withFiles(affected, input.rollups(), 0)));
+                < 2
+                    * Partition.sumFileBytes(
+                        List.of(input.withFiles(affected, input.rollups(), 0)));
     List<Segment> rewritten = isIncremental ? affected.subList(0, 1) : affected;
     List<Segment> segments = new ArrayList<>();
     for (Segment segment : input.segments()) {
@@ -90,12 +92,6 @@ public record JobRunner(
     cubes.cancellationCheck().run();
     return segment.createRuns(null).stream()
         .anyMatch(run -> retention.isPurged(run.getAdvertiser()));
-  }
-
-  private static long sumFileBytes(List<Partition> partitions) {
-    return Partition.listFiles(partitions).stream()
-        .mapToLong(file -> file.getEntry().sizeBytes())
-        .sum();
   }
 
   /** Returns one partition of segments, which have no purged rows, or none if there are none. */
@@ -174,7 +170,7 @@ public record JobRunner(
             .filter(input -> !input.hasExpired() && !input.hasArchivedRows())
             .findFirst()
             .orElse(null);
-    if (first == null || directory.getDisk().getUsableBytes() >= sumFileBytes(inputs)) {
+    if (first == null || directory.getDisk().getUsableBytes() >= Partition.sumFileBytes(inputs)) {
       return List.of(expireSegments(inputs, writer));
     }
     List<Segment> segments = first.segments();

@@ -93,7 +93,7 @@ final class DictionaryPurger {
                     .getLoop()
                     .offload(
                         WorkerPool.BACKGROUND,
-                        () -> rewrite.writeContents(state.getDirectory(), inputs)))
+                        () -> rewrite.writeContents(state.getDirectory().withReserve(), inputs)))
         .thenCompose(
             output ->
                 state

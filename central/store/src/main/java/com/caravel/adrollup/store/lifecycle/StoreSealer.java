@@ -3,12 +3,13 @@ package com.caravel.adrollup.store.lifecycle;
 import com.caravel.adrollup.model.Build;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.DaySealer;
 import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.SealedDay;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.cube.CubeFactory;
-import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.dictionary.DictionaryFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.seal.SealReceiver;
 import com.caravel.adrollup.store.seal.SealVerifier;
@@ -82,7 +83,7 @@ final class StoreSealer implements DaySealer {
     CubeFactory cubes = createFactory(dayStartMs, inputs);
     int maxSegmentRows =
         state.getLimits().compactionPolicy().getSealedSegmentRows(cubes.limits().taskMemoryBytes());
-    return checkFreeSpace(Partition.listFiles(inputs).stream().map(DataFile::getEntry).toList())
+    return checkFreeSpace(estimateDayBytes(inputs))
         .thenCompose(
             _ ->
                 state.runPinned(
@@ -110,7 +111,8 @@ final class StoreSealer implements DaySealer {
           SealReceiver receiver =
               new SealReceiver(
                   state.getDirectory(), day, current == null ? List.of() : current.listFiles());
-          return checkFreeSpace(receiver.getRequiredFiles())
+          return checkFreeSpace(
+                  receiver.getRequiredFiles().stream().mapToLong(FileEntry::sizeBytes).sum())
               .thenCompose(_ -> fetcher.fetchFiles(receiver.getRequiredFiles(), receiver))
               .thenCompose(_ -> installDay(receiver.getLocalDay(), inputs, cubes))
               .whenComplete(deleteOnFailure(receiver.listTargets()));
@@ -244,9 +246,27 @@ final class StoreSealer implements DaySealer {
             });
   }
 
+  /** Other days may share a dictionary, so it counts with at most one tuple per row. */
+  private long estimateDayBytes(List<Partition> day) {
+    long dayBytes = Partition.sumFileBytes(day);
+    for (DictionaryFile file : state.getView().version().getContents().dictionaries()) {
+      long rowCount =
+          Partition.countRows(
+              day.stream()
+                  .filter(partition -> partition.getDictionary() == file.dictionary())
+                  .toList());
+      int tupleCount =
+          DimensionGroup.ALL.stream()
+              .mapToInt(file.dictionary()::getTupleCount)
+              .reduce(1, Math::max);
+      dayBytes += (long) (file.entry().sizeBytes() * Math.min(1, (double) rowCount / tupleCount));
+    }
+    return dayBytes;
+  }
+
   /** Keeps sealing from taking the space that flushes need. */
-  private CompletableFuture<?> checkFreeSpace(List<FileEntry> files) {
-    long requiredBytes = 2 * files.stream().mapToLong(FileEntry::sizeBytes).sum();
+  private CompletableFuture<?> checkFreeSpace(long dayBytes) {
+    long requiredBytes = 2 * dayBytes;
     return state
         .getLoop()
         .offload(

@@ -62,6 +62,10 @@ public record Partition(
     return codes.stream().toArray();
   }
 
+  public static long sumFileBytes(List<Partition> partitions) {
+    return listFiles(partitions).stream().mapToLong(file -> file.getEntry().sizeBytes()).sum();
+  }
+
   public static long countRows(List<Partition> partitions) {
     return partitions.stream().mapToLong(Partition::getRowCount).sum();
   }
