@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the core, run by a model, from reading.
 
-**Symptom.** A replica that started without its manifest and the duplicate deleted all files but those of sealed days. If that happened to a whole shard, nothing was left to recover.
+**Symptom.** A replica that started without its manifest and the duplicate deleted all files but those of sealed days. When all three real replicas lost them, nothing was left to recover, and a report answered 0.
 
 **Cause.** The start took the missing manifest for an interrupted first flush.
 
