@@ -9,11 +9,6 @@ and was counted with all expired events, while its start kept the stored ones.
 
 **Fix.** A reversed range is empty. If only one bound has stored sums, both are counted again, so expired events cancel.
 
-**Open.** A further independent test, run by a model, found two older cases, each in 2 of 2 runs. No fix has been tried, and each has an expected failure in `ChainOwnershipTest`.
-
-- If the replaced statement's chain keeps the adjustments, the replacement repeats a double charge of 0.2.0: 10,000 for 5,000. The chains' order includes replaced statements, and their count times do not.
-- After the overlap's raw rows have expired, a replacement makes the other chain bill again what the remaining statements have billed. Storing the sums for every count time would avoid that.
-
-`BillingModelTest` had missed the first case because it expected it: it kept the excess of the replaced statement. Where that chain no longer adjusts a charge, it now expects only the excess of the remaining statements.
+A further test found [two older cases](replacement-repeats-a-double-charge.md).
 
 **Tests.** The two cases of `ChainOwnershipTest` that start with `replacementBefore` and `replacementAfter`.

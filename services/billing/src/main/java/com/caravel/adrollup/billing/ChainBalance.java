@@ -220,6 +220,7 @@ final class ChainBalance {
       if (findRecount(period, billed -> billed.getRange(changes.advertiser())).isPresent()) {
         List<StatementRow> rows = overlapTotals.computeChanges(changes);
         rows.forEach(row -> subtractBilled(row, period));
+        changes.cancelledAdjustments().forEach(row -> subtractBilled(row.negate(), period));
         if (!rows.isEmpty() && overlapTotals.needsRawRows(changes)) {
           unstoredChanges.add(changes);
         }

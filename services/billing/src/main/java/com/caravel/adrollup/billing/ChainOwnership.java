@@ -8,10 +8,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +26,10 @@ record ChainOwnership(List<Entry> ownEntries, List<Entry> sharedEntries) {
     boolean isOwn() {
       return summary.period().advertiser() != null;
     }
+
+    boolean isPeriodOf(StatementRow adjustment) {
+      return adjustment.periodFrom() != null && adjustment.periodFrom().epochMs() == range.fromMs();
+    }
   }
 
   private static final long MAX_ZONE_DIFFERENCE_MS = Duration.ofHours(26).toMillis();
@@ -40,6 +42,14 @@ record ChainOwnership(List<Entry> ownEntries, List<Entry> sharedEntries) {
     return new ChainOwnership(
         ownEntries.stream().filter(isKept).toList(),
         sharedEntries.stream().filter(isKept).toList());
+  }
+
+  ChainOwnership addEntry(Entry entry) {
+    List<Entry> entries = new ArrayList<>(entry.isOwn() ? ownEntries : sharedEntries);
+    entries.add(entry);
+    return entry.isOwn()
+        ? new ChainOwnership(entries, sharedEntries)
+        : new ChainOwnership(ownEntries, entries);
   }
 
   /** Returns the own entries if period is for all advertisers, and else the shared ones. */
@@ -101,7 +111,7 @@ record ChainOwnership(List<Entry> ownEntries, List<Entry> sharedEntries) {
         range,
         own ->
             own.range().toMs() > range.fromMs()
-                || (own.range().toMs() == range.fromMs() && isLast(own)));
+                || (own.range().toMs() == range.fromMs() && isLast(own) && !isBlocked(own)));
   }
 
   /**
@@ -171,59 +181,24 @@ record ChainOwnership(List<Entry> ownEntries, List<Entry> sharedEntries) {
    *
    * @param overlapping the result of {@link #listOverlappingEntries}, ordered by when a release
    *     before 0.3.0 last counted each entry's chain
+   * @param remaining those of overlapping that no later release has replaced. A replacement cedes
+   *     no further statement, because that statement's chain may have billed adjustments since.
    */
-  static Set<String> findCededStatements(List<Entry> overlapping) {
+  static Set<String> findCededStatements(List<Entry> overlapping, List<Entry> remaining) {
     List<Entry> adjusting = new ArrayList<>(sortNonEmpty(overlapping.stream()));
-    Set<String> cededIds = new HashSet<>();
     for (Entry entry : overlapping) {
       if (isCoveredByOtherKind(entry, adjusting)) {
         adjusting.remove(entry);
+      }
+    }
+    adjusting.retainAll(remaining);
+    Set<String> cededIds = new HashSet<>();
+    for (Entry entry : remaining) {
+      if (!adjusting.contains(entry) && isCoveredByOtherKind(entry, adjusting)) {
         cededIds.add(entry.summary().id());
       }
     }
     return cededIds;
-  }
-
-  /**
-   * Returns the changes to the range of entry, which is not ceded, that later entries bill: all
-   * since the chain of entry last counted it or, for a ceded one, those up to its own last count.
-   *
-   * @param laterEntries those after entry in the argument of {@link #findCededStatements}
-   * @param countTimeMsById gives {@link LegacyCountOrder#readCountTimes}
-   */
-  static List<ForeignChanges> listForeignChanges(
-      Entry entry,
-      List<Entry> laterEntries,
-      Set<String> cededIds,
-      ToLongFunction<String> countTimeMsById) {
-    List<ForeignChanges> changes = new ArrayList<>();
-    // Format version 1 allowed overlaps within one kind, whose changes must be subtracted once.
-    long remainderFromMs = entry.range().fromMs();
-    for (Entry other : sortNonEmpty(laterEntries.stream())) {
-      TimeRange range =
-          new TimeRange(
-              Math.max(remainderFromMs, other.range().fromMs()),
-              Math.min(entry.range().toMs(), other.range().toMs()));
-      if (other.isOwn() == entry.isOwn() || BilledPeriod.isEmpty(range)) {
-        continue;
-      }
-      String otherId = other.summary().id();
-      changes.add(
-          new ForeignChanges(
-              Objects.requireNonNull(
-                  (entry.isOwn() ? entry : other).summary().period().advertiser()),
-              range,
-              new TimeRange(
-                  countTimeMsById.applyAsLong(entry.summary().id()),
-                  cededIds.contains(otherId)
-                      ? countTimeMsById.applyAsLong(otherId)
-                      : SavedTotals.PRESENT_MS)));
-      remainderFromMs = range.toMs();
-    }
-    // A replacement can move the other chain's last count before that of entry.
-    return changes.stream()
-        .filter(part -> part.savedRange().fromMs() < part.savedRange().toMs())
-        .toList();
   }
 
   /** Returns false if the chain of own has moved on, and so can never bill the times it skipped. */
@@ -231,6 +206,12 @@ record ChainOwnership(List<Entry> ownEntries, List<Entry> sharedEntries) {
     return ownEntries.stream()
         .filter(other -> own.summary().id().equals(other.summary().period().previous()))
         .allMatch(successor -> successor.range().toMs() == own.range().toMs() && isLast(successor));
+  }
+
+  /** Returns whether another own chain starts at the requested end of own, so none can follow. */
+  private boolean isBlocked(Entry own) {
+    long requestedToMs = own.summary().period().to().epochMs();
+    return ownEntries.stream().anyMatch(other -> other.range().containsTime(requestedToMs));
   }
 
   /** Returns whether all times of entry are in covering, which is in start order. */

@@ -3,6 +3,7 @@ package com.caravel.adrollup.billing;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.query.result.Timestamp;
 import java.io.IOException;
 import java.time.Duration;
@@ -102,15 +103,20 @@ public final class StatementIndex {
     List<List<ForeignChanges>> foreignChanges = new ArrayList<>();
     for (String id = lastId; id != null; id = getSummary(id).period().previous()) {
       statements.add(store.readStatement(getSummary(id)));
-      cededAdvertisers.add(overlaps.cededAdvertisersById().getOrDefault(id, Set.of()));
-      foreignChanges.add(overlaps.foreignChangesById().getOrDefault(id, List.of()));
+      cededAdvertisers.add(overlaps.listCededAdvertisers(id));
+      foreignChanges.add(overlaps.listForeignChanges(id));
     }
     return new StatementChain(
         lastId, statements.reversed(), cededAdvertisers.reversed(), foreignChanges.reversed());
   }
 
-  /** Returns the chain that request continues. A replacement keeps the replaced one's previous. */
-  StatementChain readPrecedingChain(StatementRequest request)
+  /**
+   * Returns the chain that request continues. A replacement keeps the replaced one's previous.
+   *
+   * @throws ServiceException {@code data_expired} if a replacement needs events that settings
+   *     delete
+   */
+  StatementChain readPrecedingChain(StatementRequest request, Settings settings)
       throws IOException, InterruptedException {
     String previous = request.getPrevious();
     String replaces = request.getReplaces();
@@ -128,8 +134,9 @@ public final class StatementIndex {
               .formatted(
                   replaced.advertiser(), replaced.previous(), request.getAdvertiser(), previous));
     }
-    return readChain(
-        previous == null ? replaced.previous() : previous, readStoredOverlaps(replaces));
+    StoredOverlaps overlaps = readStoredOverlaps(replaces);
+    readStoredOverlaps(null).checkReplacement(replaces, overlaps, settings);
+    return readChain(previous == null ? replaced.previous() : previous, overlaps);
   }
 
   /** Returns the statements that are not replaced and that a request for period may repeat. */
@@ -373,8 +380,7 @@ public final class StatementIndex {
       throws IOException, InterruptedException {
     return streamCurrent().allMatch(summary -> summary.period().advertiser() != null)
         ? StoredOverlaps.NONE
-        : StoredOverlaps.readOverlaps(
-            store, summariesById.values(), readOwnership(null), replacedId);
+        : StoredOverlaps.readOverlaps(store, summariesById, readOwnership(null), replacedId);
   }
 
   /** Returns true only if the periods cannot overlap, whatever their advertisers' bounds are. */

@@ -4,6 +4,7 @@ import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.reconcile.OpenVoids;
 import com.caravel.adrollup.reconcile.ReconciledView;
 import com.caravel.adrollup.reconcile.StatementGate;
@@ -63,13 +64,14 @@ public final class StatementService {
    */
   public String createStatement(StatementRequest request) throws IOException, InterruptedException {
     StatementIndex index = store.readIndex();
-    StatementChain chain = index.readPrecedingChain(request);
+    Settings settings = environment.settings();
+    StatementChain chain = index.readPrecedingChain(request, settings);
     List<AdvertiserEntry> entries = catalog.listAllEntries();
     PeriodTerms requested = request.resolveTerms(entries, chain);
     PeriodTerms available =
         index.excludeOtherChains(
-            requested, zone -> request.resolveCountableStartMs(zone, environment.settings()));
-    PeriodTerms terms = request.skipExpiredTimes(available, chain, environment.settings());
+            requested, zone -> request.resolveCountableStartMs(zone, settings));
+    PeriodTerms terms = request.skipExpiredTimes(available, chain, settings);
     if (index.listWithPeriod(terms.period()).isEmpty()) {
       // The store checks this again. Failing now saves the reconciliation and the queries.
       index.checkSuccessor(terms, chain);
@@ -80,7 +82,7 @@ public final class StatementService {
             terms,
             chain,
             replacedId == null ? null : store.readStatement(index.getSummary(replacedId)),
-            environment.settings());
+            settings);
 
     TimeRange range = draft.getEnclosingRange();
     ReconciledView view =

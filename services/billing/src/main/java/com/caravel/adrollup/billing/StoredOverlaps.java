@@ -1,79 +1,152 @@
 package com.caravel.adrollup.billing;
 
+import com.caravel.adrollup.billing.ChainOwnership.Entry;
+import com.caravel.adrollup.model.settings.Settings;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The division of adjustments between the overlapping statements of releases before 0.3.0.
- *
- * @param cededAdvertisersById the advertisers whose whole range another chain adjusts
- */
-record StoredOverlaps(
-    Map<String, Set<Long>> cededAdvertisersById,
-    Map<String, List<ForeignChanges>> foreignChangesById) {
-  static final StoredOverlaps NONE = new StoredOverlaps(Map.of(), Map.of());
+/** The division of adjustments between the overlapping statements of releases before 0.3.0. */
+record StoredOverlaps(Map<Long, AdvertiserOverlaps> overlapsByAdvertiser) {
+  static final StoredOverlaps NONE = new StoredOverlaps(Map.of());
 
   /**
    * Divides the overlaps of ownershipByAdvertiser. May block.
    *
-   * @param summaries all statements, replaced or not, with those of the ledger in its order
+   * @param summariesById all statements, replaced or not, with those of the ledger in its order
    * @param replacedId counts as replaced, so that its replacement adjusts what it will own
    */
   static StoredOverlaps readOverlaps(
       StatementSource store,
-      Collection<StatementSummary> summaries,
+      Map<String, StatementSummary> summariesById,
       Map<Long, ChainOwnership> ownershipByAdvertiser,
       @Nullable String replacedId)
       throws IOException, InterruptedException {
-    Map<Long, List<ChainOwnership.Entry>> overlappingByAdvertiser = new TreeMap<>();
+    if (ownershipByAdvertiser.isEmpty()) {
+      return NONE;
+    }
+    List<StatementSummary> valid = new ArrayList<>();
+    List<StatementSummary> cancelled = new ArrayList<>();
+    for (StatementSummary summary : summariesById.values()) {
+      StatementSummary replacement = summariesById.get(summary.replacedBy());
+      if (summary.replacedBy() == null && !summary.id().equals(replacedId)) {
+        valid.add(summary);
+      } else if (store.isLegacy(summary) && (replacement == null || !store.isLegacy(replacement))) {
+        cancelled.add(summary);
+      }
+    }
+    Map<Long, List<Entry>> overlappingByAdvertiser = new TreeMap<>();
     Set<String> overlappingIds = new HashSet<>();
     for (var ownership : ownershipByAdvertiser.entrySet()) {
-      List<ChainOwnership.Entry> entries =
-          ownership.getValue().excludeStatement(replacedId).listOverlappingEntries();
-      overlappingByAdvertiser.put(ownership.getKey(), new ArrayList<>(entries));
+      ChainOwnership original = ownership.getValue().excludeStatement(replacedId);
+      for (StatementSummary summary : cancelled) {
+        original =
+            original.addEntry(
+                new Entry(summary, store.readPeriod(summary).getRange(ownership.getKey())));
+      }
+      List<Entry> entries = original.listOverlappingEntries();
+      overlappingByAdvertiser.put(ownership.getKey(), entries);
       entries.forEach(entry -> overlappingIds.add(entry.summary().id()));
     }
     Comparator<String> countOrder =
-        LegacyCountOrder.readComparator(store, summaries, overlappingIds);
-    ToLongFunction<String> countTimeMsById =
+        LegacyCountOrder.readComparator(store, summariesById.values(), overlappingIds);
+    ToLongFunction<String> validTimeMsById =
+        LegacyCountOrder.readCountTimes(store, valid, overlappingIds);
+    ToLongFunction<String> originalTimeMsById =
         LegacyCountOrder.readCountTimes(
-            store,
-            summaries.stream()
-                .filter(summary -> summary.replacedBy() == null && !summary.id().equals(replacedId))
-                .toList(),
-            overlappingIds);
-    Map<String, Set<Long>> advertisersById = new HashMap<>();
-    Map<String, List<ForeignChanges>> changesById = new HashMap<>();
+            store, Stream.concat(valid.stream(), cancelled.stream()).toList(), overlappingIds);
+    Map<String, List<StatementRow>> adjustmentsById =
+        readAdjustmentsByPredecessor(store, summariesById, cancelled, overlappingIds);
+
+    Map<Long, AdvertiserOverlaps> overlapsByAdvertiser = new TreeMap<>();
     overlappingByAdvertiser.forEach(
         (advertiser, entries) -> {
-          entries.sort(Comparator.comparing(entry -> entry.summary().id(), countOrder));
-          Set<String> cededIds = ChainOwnership.findCededStatements(entries);
-          for (int index = 0; index < entries.size(); index++) {
-            String id = entries.get(index).summary().id();
-            if (cededIds.contains(id)) {
-              advertisersById.computeIfAbsent(id, _ -> new HashSet<>()).add(advertiser);
-            } else {
-              changesById
-                  .computeIfAbsent(id, _ -> new ArrayList<>())
-                  .addAll(
-                      ChainOwnership.listForeignChanges(
-                          entries.get(index),
-                          entries.subList(index + 1, entries.size()),
-                          cededIds,
-                          countTimeMsById));
-            }
+          List<Entry> original = new ArrayList<>(entries);
+          original.sort(Comparator.comparing(entry -> entry.summary().id(), countOrder));
+          List<Entry> remaining =
+              original.stream().filter(entry -> !cancelled.contains(entry.summary())).toList();
+          Set<String> cededIds = ChainOwnership.findCededStatements(original, remaining);
+          List<AdvertiserOverlaps.Count> counts = new ArrayList<>();
+          for (Entry entry : remaining) {
+            String id = entry.summary().id();
+            List<StatementRow> cancelledAdjustments =
+                adjustmentsById.getOrDefault(id, List.of()).stream()
+                    .filter(row -> row.advertiser() == advertiser && entry.isPeriodOf(row))
+                    .toList();
+            counts.add(
+                new AdvertiserOverlaps.Count(
+                    entry,
+                    cededIds.contains(id),
+                    (cancelledAdjustments.isEmpty() ? originalTimeMsById : validTimeMsById)
+                        .applyAsLong(id),
+                    originalTimeMsById.applyAsLong(id),
+                    cancelledAdjustments));
           }
+          overlapsByAdvertiser.put(advertiser, new AdvertiserOverlaps(advertiser, counts));
         });
-    return new StoredOverlaps(advertisersById, changesById);
+    return new StoredOverlaps(overlapsByAdvertiser);
+  }
+
+  /** Returns the advertisers whose whole range in the statement with id another chain adjusts. */
+  Set<Long> listCededAdvertisers(String id) {
+    return overlapsByAdvertiser.values().stream()
+        .filter(overlaps -> overlaps.findCount(id).filter(count -> count.isCeded()).isPresent())
+        .map(AdvertiserOverlaps::advertiser)
+        .collect(Collectors.toSet());
+  }
+
+  List<ForeignChanges> listForeignChanges(String id) {
+    return overlapsByAdvertiser.values().stream()
+        .flatMap(overlaps -> overlaps.listForeignChanges(id).stream())
+        .toList();
+  }
+
+  /** Applies {@link OverlapReplacement#checkAmountsKnown} to each advertiser. */
+  void checkReplacement(String replacedId, StoredOverlaps after, Settings settings) {
+    overlapsByAdvertiser.forEach(
+        (advertiser, before) ->
+            new OverlapReplacement(
+                    replacedId,
+                    before,
+                    Objects.requireNonNull(after.overlapsByAdvertiser.get(advertiser)),
+                    settings)
+                .checkAmountsKnown());
+  }
+
+  /** Returns, for each of ids, all adjustments of its chain's later statements in cancelled. */
+  private static Map<String, List<StatementRow>> readAdjustmentsByPredecessor(
+      StatementSource store,
+      Map<String, StatementSummary> summariesById,
+      List<StatementSummary> cancelled,
+      Set<String> ids)
+      throws IOException, InterruptedException {
+    Map<String, List<StatementRow>> adjustmentsById = new HashMap<>();
+    for (StatementSummary summary : cancelled) {
+      List<String> predecessorIds =
+          Stream.iterate(
+                  summariesById.get(summary.period().previous()),
+                  Objects::nonNull,
+                  predecessor -> summariesById.get(predecessor.period().previous()))
+              .map(StatementSummary::id)
+              .filter(ids::contains)
+              .toList();
+      if (!predecessorIds.isEmpty()) {
+        List<StatementRow> adjustments = store.readStatement(summary).adjustments();
+        predecessorIds.forEach(
+            id -> adjustmentsById.computeIfAbsent(id, _ -> new ArrayList<>()).addAll(adjustments));
+      }
+    }
+    return adjustmentsById;
   }
 }

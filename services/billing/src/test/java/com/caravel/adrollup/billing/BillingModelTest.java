@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.caravel.adrollup.billing.InMemoryBilling.Charge;
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.time.Zone;
 import java.time.Duration;
@@ -88,6 +87,9 @@ class BillingModelTest {
     /** The statements that release 0.2.0 created and that are not replaced. */
     final List<String> storedIds = new ArrayList<>();
 
+    /** The statement of release 0.2.0 that has been replaced. */
+    @Nullable String replacedStoredId;
+
     Chain(@Nullable Long advertiser, String from) {
       this.advertiser = advertiser;
       this.from = from;
@@ -108,17 +110,8 @@ class BillingModelTest {
     /** By index of the charge: every cost that it has had, and 0. */
     private final List<Set<Long>> costHistories = new ArrayList<>();
 
-    /** By index of the charge: what the stored, overlapping statements have billed in excess. */
+    /** By index of the charge: what the valid statements of release 0.2.0 bill in excess. */
     private final Map<Integer, Long> duplicateCosts = new HashMap<>();
-
-    /**
-     * The same if the chains are ordered without their replaced statements. A replacement that
-     * leaves its adjustments to the other chain does not repeat the excess of its original.
-     */
-    private final Map<Integer, Long> remainingDuplicateCosts = new HashMap<>();
-
-    /** The chains of release 0.2.0, in the order of their last statements of that release. */
-    private final List<Chain> storedChains = new ArrayList<>();
 
     /** By advertiser: the start of its first statement. */
     private final Map<Long, Long> firstBilledMs = new HashMap<>();
@@ -250,8 +243,6 @@ class BillingModelTest {
             billing.createIndependentStatement(
                 chain.to, to, "advertiser", chain.advertiser, "previous", chain.lastId));
         chain.storedIds.add(Objects.requireNonNull(chain.lastId));
-        storedChains.remove(chain);
-        storedChains.add(chain);
         addCharge(
             new Charge(
                 1,
@@ -266,25 +257,33 @@ class BillingModelTest {
     /** Of two stored chains that bill a charge, the one that counted it first is in excess. */
     private void computeDuplicateCosts() {
       duplicateCosts.clear();
-      remainingDuplicateCosts.clear();
       for (int index = 0; index < billing.charges.size(); index++) {
         Charge charge = billing.charges.get(index);
         List<Chain> covering =
-            storedChains.stream()
+            chains.stream()
                 .filter(chain -> chain.storedIds.stream().anyMatch(id -> isInPeriod(charge, id)))
                 .toList();
         if (covering.size() > 1) {
-          duplicateCosts.put(
-              index, billing.listBilledCosts(covering.getFirst().storedIds).get(index));
           Chain first =
               Collections.min(
-                  covering,
-                  Comparator.comparingInt(
-                      chain ->
-                          Integer.parseInt(chain.storedIds.getLast().replace("statement-", ""))));
-          remainingDuplicateCosts.put(index, billing.listBilledCosts(first.storedIds).get(index));
+                  covering, Comparator.comparingInt(chain -> getLastCountIndex(chain, charge)));
+          duplicateCosts.put(index, billing.listBilledCosts(first.storedIds).get(index));
         }
       }
+    }
+
+    /** A replaced statement that did not adjust a period has confirmed the valid ones' sums. */
+    private int getLastCountIndex(Chain chain, Charge charge) {
+      String periodId =
+          chain.storedIds.stream().filter(id -> isInPeriod(charge, id)).findFirst().orElseThrow();
+      String id = chain.replacedStoredId;
+      if (id == null
+          || billing.getStatement(id).adjustments().stream()
+              .filter(row -> row.advertiser() == charge.advertiser())
+              .anyMatch(row -> isInPeriod(billing.charges.get((int) row.campaign()), periodId))) {
+        id = chain.storedIds.getLast();
+      }
+      return Integer.parseInt(id.replace("statement-", ""));
     }
 
     private boolean isInPeriod(Charge charge, String id) {
@@ -302,13 +301,6 @@ class BillingModelTest {
     }
 
     private void tryStatement(Chain chain, String to, boolean replaces) throws Exception {
-      // After a deletion, a replacement copies amounts that duplicateCosts cannot attribute.
-      if (replaces
-          && chain.storedIds.contains(chain.lastId)
-          && (rawFloorDay >= 0
-              || !billing.settings.get(RetentionSettings.PURGED_ADVERTISERS).isEmpty())) {
-        return;
-      }
       // Without raw rows, a new chain or a new end may meet a bound that has expired already.
       if ((replaces || chain.lastId == null)
           && chain.lastFrom.compareTo(formatDay(rawFloorDay + 1)) < 0) {
@@ -348,6 +340,7 @@ class BillingModelTest {
       recordOutcome(replaces ? "replacement" : "statement", "");
       if (replaces && chain.storedIds.remove(chain.lastId)) {
         recordOutcome("stored statement replaced", "");
+        chain.replacedStoredId = chain.lastId;
         computeDuplicateCosts();
       }
       recordStatement(chain, from, to, id);
@@ -472,10 +465,7 @@ class BillingModelTest {
     private void checkBilledCosts(boolean isFinished) {
       List<Long> billedCosts = billing.listBilledCosts();
       for (int index = 0; index < billedCosts.size(); index++) {
-        long billedCost =
-            billedCosts.get(index)
-                - (isCededByLastStoredChain(index) ? remainingDuplicateCosts : duplicateCosts)
-                    .getOrDefault(index, 0L);
+        long billedCost = billedCosts.get(index) - duplicateCosts.getOrDefault(index, 0L);
         assertThat(costHistories.get(index)).as("index=%d", index).contains(billedCost);
         if (isFinished && !isExempt(index)) {
           assertThat(billedCost)
@@ -483,34 +473,6 @@ class BillingModelTest {
               .isEqualTo(isInChain(index) ? billing.charges.get(index).costMicros() : 0);
         }
       }
-    }
-
-    /** Returns whether only the first of the two stored statements of a charge adjusts it. */
-    private boolean isCededByLastStoredChain(int index) {
-      if (!duplicateCosts.containsKey(index)) {
-        return false;
-      }
-      Charge charge = billing.charges.get(index);
-      List<TimeRange> firstRanges = listStoredRanges(storedChains.getFirst(), charge.advertiser());
-      List<TimeRange> lastRanges = listStoredRanges(storedChains.getLast(), charge.advertiser());
-      List<TimeRange> adjusted =
-          firstRanges.stream().filter(range -> !isCovered(range, lastRanges)).toList();
-      return lastRanges.stream()
-          .anyMatch(range -> range.containsTime(charge.timeMs()) && isCovered(range, adjusted));
-    }
-
-    private List<TimeRange> listStoredRanges(Chain chain, long advertiser) {
-      return chain.storedIds.stream()
-          .map(id -> billing.getStatement(id).getTerms().toBilledPeriod().getRange(advertiser))
-          .toList();
-    }
-
-    private static boolean isCovered(TimeRange range, List<TimeRange> ascendingRanges) {
-      long coveredUntilMs = range.fromMs();
-      for (TimeRange other : ascendingRanges) {
-        coveredUntilMs = other.containsTime(coveredUntilMs) ? other.toMs() : coveredUntilMs;
-      }
-      return coveredUntilMs >= range.toMs();
     }
 
     private boolean isExempt(int index) {

@@ -284,9 +284,6 @@ class ChainOwnershipTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A replaced statement still counts for the order of chains",
-      withExceptions = AssertionError.class)
   void replacementDoesNotRepeatADoubleCharge() throws Exception {
     String january = billing.createIndependentStatement("2026-01-01", "2026-02-01");
     String own = billing.createIndependentStatement("2026-01-15", "2026-04-15", "advertiser", 1);
@@ -304,9 +301,6 @@ class ChainOwnershipTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No sums are stored for an earlier count time",
-      withExceptions = AssertionError.class)
   void replacementOfAnExpiredOverlapsChainBillsNothingAgain() throws Exception {
     String quarter = billing.createIndependentStatement("2026-01-01", "2026-04-01");
     String january =
@@ -321,8 +315,98 @@ class ChainOwnershipTest {
     String april = billing.createStatement("2026-04-01", "2026-05-01", "previous", quarter);
     billing.setFloors("2026-02-01", "");
 
-    billing.createStatement("2026-03-01", "2026-04-01", "advertiser", 1, "replaces", march);
+    assertThatThrownBy(
+            () ->
+                billing.createStatement(
+                    "2026-03-01", "2026-04-01", "advertiser", 1, "replaces", march))
+        .hasFieldOrPropertyWithValue("code", "data_expired");
     billing.createStatement("2026-05-01", "2026-06-01", "previous", april);
+
+    assertThat(billing.listBilledCosts()).containsExactly(5_000L);
+  }
+
+  @Test
+  void replacementAfterRawExpiryMovesOnlyItsOwnAdjustmentsToTheOtherChain() throws Exception {
+    String quarter = billing.createIndependentStatement("2026-01-01", "2026-04-01");
+    billing.addCharge(1, "2026-01-20T00:00:00Z", 300);
+    String january =
+        billing.createIndependentStatement("2026-01-01", "2026-02-01", "advertiser", 1);
+    billing.addCharge(1, "2026-01-20T00:00:00Z", 5_000);
+    String february =
+        billing.createIndependentStatement(
+            "2026-02-01", "2026-03-01", "advertiser", 1, "previous", january);
+    String april = billing.createStatement("2026-04-01", "2026-05-01", "previous", quarter);
+    billing.setFloors("2026-02-01", "");
+
+    billing.createStatement("2026-02-01", "2026-03-01", "advertiser", 1, "replaces", february);
+    billing.createStatement("2026-05-01", "2026-06-01", "previous", april);
+
+    assertThat(billing.listBilledCosts()).containsExactly(300L, 5_000L);
+  }
+
+  @Test
+  void refusesAReplacementWhoseAdjustmentsOnlyExpiredRawRowsCouldDivide() throws Exception {
+    String january = billing.createIndependentStatement("2026-01-01", "2026-02-01");
+    String own = billing.createIndependentStatement("2026-01-15", "2026-04-15", "advertiser", 1);
+    billing.addCharge(1, "2026-01-20T00:00:00Z", 5_000);
+    billing.createIndependentStatement("2026-02-01", "2026-03-01", "previous", january);
+    String successor =
+        billing.createIndependentStatement(
+            "2026-04-15", "2026-05-15", "advertiser", 1, "previous", own);
+    billing.setFloors("2026-02-01", "");
+
+    assertThatThrownBy(
+            () ->
+                billing.createStatement(
+                    "2026-04-15", "2026-05-15", "advertiser", 1, "replaces", successor))
+        .hasFieldOrPropertyWithValue("code", "data_expired")
+        .hasMessageContainingAll("advertiser=1", "replaces=" + successor);
+    String next =
+        billing.createStatement("2026-05-15", "2026-06-15", "advertiser", 1, "previous", successor);
+    assertThat(billing.getStatement(next).adjustments()).isEmpty();
+  }
+
+  @Test
+  void replacesAStatementWithoutAdjustmentsAfterTheOverlapHasExpired() throws Exception {
+    String january = billing.createIndependentStatement("2026-01-01", "2026-02-01");
+    billing.addCharge(1, "2026-01-20T00:00:00Z", 5_000);
+    String own = billing.createIndependentStatement("2025-12-25", "2026-01-25", "advertiser", 1);
+    String successor =
+        billing.createIndependentStatement(
+            "2026-01-25", "2026-01-25", "advertiser", 1, "previous", own);
+    String february = billing.createStatement("2026-02-01", "2026-03-01", "previous", january);
+    billing.setFloors("2026-02-01", "");
+
+    billing.createStatement("2026-01-25", "2026-04-01", "advertiser", 1, "replaces", successor);
+    billing.createStatement("2026-03-01", "2026-04-01", "previous", february);
+
+    assertThat(billing.listBilledCosts()).containsExactly(5_000L);
+  }
+
+  @Test
+  void replacementKeepsTheTimesBetweenTwoOwnChains() throws Exception {
+    billing.addCharge(1, "2026-02-20T00:00:00Z", 1);
+    String february = billing.createStatement("2026-02-01", "2026-03-01");
+    billing.createStatement("2026-01-01", "2026-03-01", "advertiser", 1);
+    billing.createStatement("2026-03-01", "2026-04-01", "advertiser", 1);
+
+    billing.createStatement("2026-02-01", "2026-03-01", "replaces", february);
+
+    assertThat(billing.listBilledCosts()).containsExactly(1L);
+  }
+
+  @Test
+  void replacementRepeatsNoAdjustmentOfAThirdChain() throws Exception {
+    String shared = billing.createIndependentStatement("2026-01-01", "2026-03-01");
+    String january =
+        billing.createIndependentStatement("2026-01-01", "2026-02-01", "advertiser", 1);
+    String february =
+        billing.createIndependentStatement("2026-02-01", "2026-03-01", "advertiser", 1);
+    billing.addCharge(1, "2026-01-20T00:00:00Z", 5_000);
+    billing.createStatement("2026-02-01", "2026-02-01", "advertiser", 1, "previous", january);
+
+    billing.createStatement("2026-02-01", "2026-03-01", "advertiser", 1, "replaces", february);
+    billing.createStatement("2026-03-01", "2026-04-01", "previous", shared);
 
     assertThat(billing.listBilledCosts()).containsExactly(5_000L);
   }
@@ -330,15 +414,22 @@ class ChainOwnershipTest {
   @Test
   void backfillOfAnOverlapDuringAStatementIsLeftToTheOtherChain() throws Exception {
     String january = billing.createIndependentStatement("2026-01-01", "2026-02-01");
+    // An own period inside January would be ceded, so each overlap includes one of its bounds.
     billing.createIndependentStatement("2026-01-15", "2026-02-15", "advertiser", 1);
+    billing.createIndependentStatement("2025-12-25", "2026-01-25", "advertiser", 2);
     billing.addCharge(1, "2026-01-10T00:00:00Z", 100);
-    billing.queryListener = () -> billing.addCharge(1, "2026-01-20T00:00:00Z", 1);
+    billing.addCharge(2, "2026-01-30T00:00:00Z", 200);
+    billing.queryListener =
+        () -> {
+          billing.addCharge(1, "2026-01-20T00:00:00Z", 1);
+          billing.addCharge(2, "2026-01-20T00:00:00Z", 1);
+        };
 
     String february = billing.createStatement("2026-02-01", "2026-03-01", "previous", january);
 
     assertThat(billing.getStatement(february).adjustments())
         .map(row -> row.costMicros().longValueExact())
-        .containsExactly(100L);
+        .containsExactly(100L, 200L);
   }
 
   @Test

@@ -173,7 +173,7 @@ final class InMemoryBilling implements TotalsSource {
   private String addStatement(StatementRequest request, boolean excludesOtherChains)
       throws IOException, InterruptedException {
     StatementIndex index = createIndex();
-    StatementChain chain = index.readPrecedingChain(request);
+    StatementChain chain = index.readPrecedingChain(request, settings);
     PeriodTerms requested = request.resolveTerms(catalog, chain);
     PeriodTerms terms = requested;
     PeriodTerms available = requested;

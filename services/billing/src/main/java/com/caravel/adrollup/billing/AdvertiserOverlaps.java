@@ -1,0 +1,100 @@
+package com.caravel.adrollup.billing;
+
+import com.caravel.adrollup.billing.ChainOwnership.Entry;
+import com.caravel.adrollup.model.query.TimeRange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One advertiser's part of {@link StoredOverlaps}.
+ *
+ * @param counts in {@link LegacyCountOrder}, which a replacement does not change
+ */
+record AdvertiserOverlaps(long advertiser, List<Count> counts) {
+  /**
+   * The last count of a valid statement's range by a release before 0.3.0.
+   *
+   * @param isCeded whether statements of the other kind adjust the whole range
+   * @param timeMs the valid statements of those releases bill what was saved before this time
+   * @param originalTimeMs the value of timeMs before a later release replaced one of them
+   * @param cancelledAdjustments the replaced statement's adjustments of the range
+   */
+  record Count(
+      Entry entry,
+      boolean isCeded,
+      long timeMs,
+      long originalTimeMs,
+      List<StatementRow> cancelledAdjustments) {
+    String getId() {
+      return entry.summary().id();
+    }
+
+    TimeRange getRange() {
+      return entry.range();
+    }
+  }
+
+  Optional<Count> findCount(String id) {
+    return counts.stream().filter(count -> count.getId().equals(id)).findFirst();
+  }
+
+  /** Returns the counts of the other kind that share times with count, in start order. */
+  List<Count> listOverlapping(Count count) {
+    return counts.stream()
+        .filter(other -> other.entry().isOwn() != count.entry().isOwn())
+        .filter(other -> BilledPeriod.hasCommonInstant(count.getRange(), other.getRange()))
+        .sorted(Comparator.comparingLong(other -> other.getRange().fromMs()))
+        .toList();
+  }
+
+  /** Returns whether the chain of candidate bills new changes to its overlap with counterpart. */
+  boolean adjustsOverlap(Count candidate, Count counterpart) {
+    return !candidate.isCeded()
+        && (counterpart.isCeded() || counts.indexOf(candidate) > counts.indexOf(counterpart));
+  }
+
+  /**
+   * Returns the changes to the range of the statement with id that other chains bill: all since its
+   * last count or, where its own chain adjusts the overlap, those up to the other's last count.
+   */
+  List<ForeignChanges> listForeignChanges(String id) {
+    Count count = findCount(id).orElse(null);
+    if (count == null || count.isCeded()) {
+      return List.of();
+    }
+    List<ForeignChanges> changes = new ArrayList<>();
+    // Format version 1 allowed overlaps within one kind, whose changes must be subtracted once.
+    long remainderFromMs = count.getRange().fromMs();
+    for (Count other : listOverlapping(count)) {
+      TimeRange range =
+          new TimeRange(
+              Math.max(remainderFromMs, other.getRange().fromMs()),
+              Math.min(count.getRange().toMs(), other.getRange().toMs()));
+      // Only a replacement can put count before its predecessors; clock skew must not.
+      boolean includesOtherCount =
+          counts.indexOf(count) > counts.indexOf(other) && count.timeMs() == count.originalTimeMs();
+      if (includesOtherCount || BilledPeriod.isEmpty(range)) {
+        continue;
+      }
+      remainderFromMs = range.toMs();
+      if (adjustsOverlap(other, count)) {
+        changes.add(createChanges(count, range, SavedTotals.PRESENT_MS, List.of()));
+      } else if (count.timeMs() < other.timeMs()) {
+        // The sums for originalTimeMs can be stored, so the first form needs no raw rows.
+        changes.add(
+            range.equals(other.getRange())
+                ? createChanges(count, range, other.originalTimeMs(), other.cancelledAdjustments())
+                : createChanges(count, range, other.timeMs(), List.of()));
+      }
+    }
+    return changes;
+  }
+
+  private ForeignChanges createChanges(
+      Count count, TimeRange range, long savedBeforeMs, List<StatementRow> cancelledAdjustments) {
+    return new ForeignChanges(
+        advertiser, range, new TimeRange(count.timeMs(), savedBeforeMs), cancelledAdjustments);
+  }
+}
