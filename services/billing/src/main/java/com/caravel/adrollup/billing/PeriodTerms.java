@@ -65,6 +65,32 @@ record PeriodTerms(StatementPeriod period, SortedMap<Long, AdvertiserBounds> bou
         changedBounds);
   }
 
+  /** Returns these terms without the reference to a replaced statement. */
+  PeriodTerms removeReplaces() {
+    return new PeriodTerms(
+        new StatementPeriod(
+            period.from(),
+            period.to(),
+            period.timeZone(),
+            period.advertiser(),
+            period.previous(),
+            null),
+        boundsByAdvertiser);
+  }
+
+  /** Returns these terms with the currency of each advertiser that currencies has. */
+  PeriodTerms withCurrencies(Map<Long, String> currencies) {
+    SortedMap<Long, AdvertiserBounds> changedBounds = new TreeMap<>(boundsByAdvertiser);
+    currencies.forEach(
+        (id, currency) -> {
+          AdvertiserBounds bounds = getBounds(id);
+          changedBounds.put(
+              id,
+              new AdvertiserBounds(id, bounds.from(), bounds.to(), bounds.timeZone(), currency));
+        });
+    return new PeriodTerms(period, changedBounds);
+  }
+
   BilledPeriod toBilledPeriod() {
     SortedMap<Long, TimeRange> ranges = new TreeMap<>();
     boundsByAdvertiser.forEach(

@@ -88,6 +88,10 @@ public final class StatementIndex {
     return summary;
   }
 
+  PeriodTerms readTerms(String id) throws IOException, InterruptedException {
+    return store.readStatement(getSummary(id)).getTerms();
+  }
+
   /** Returns the chain that ends with lastId, which is empty for null. */
   StatementChain readChain(@Nullable String lastId) throws IOException, InterruptedException {
     if (storedOverlaps == null) {
@@ -98,6 +102,10 @@ public final class StatementIndex {
 
   private StatementChain readChain(@Nullable String lastId, StoredOverlaps overlaps)
       throws IOException, InterruptedException {
+    String lostId = findLostPredecessor(lastId);
+    if (lostId != null) {
+      throw createLostPredecessorError(lostId);
+    }
     List<Statement> statements = new ArrayList<>();
     List<Set<Long>> cededAdvertisers = new ArrayList<>();
     List<List<ForeignChanges>> foreignChanges = new ArrayList<>();
@@ -124,8 +132,13 @@ public final class StatementIndex {
       return readChain(previous);
     }
     StatementPeriod replaced = getSummary(replaces).period();
+    String lostId = findLostPredecessor(replaces);
+    if (lostId != null && previous == null) {
+      throw createLostPredecessorError(lostId);
+    }
     if (!Objects.equals(replaced.advertiser(), request.getAdvertiser())
         || (previous != null
+            && lostId == null
             && replaced.previous() != null
             && !previous.equals(replaced.previous()))) {
       throw ServiceException.invalidRequest(
@@ -164,6 +177,7 @@ public final class StatementIndex {
     List<StatementSummary> chainEnds =
         streamCurrent()
             .filter(summary -> !continuedIds.contains(summary.id()))
+            .filter(summary -> findLostPredecessor(summary.id()) == null)
             .filter(summary -> advertiser == null || summary.period().coversAdvertiser(advertiser))
             .sorted(Comparator.comparingLong(summary -> -summary.period().to().epochMs()))
             .toList();
@@ -272,7 +286,9 @@ public final class StatementIndex {
           || summary.id().equals(period.replaces())) {
         continue;
       }
-      if (other.previous() != null && other.previous().equals(period.replaces())) {
+      if (other.previous() != null
+          && other.previous().equals(period.replaces())
+          && findLostPredecessor(period.replaces()) == null) {
         throw createConflict(
             "replaces=%s is not the last statement of its chain: id=%s follows it"
                 .formatted(period.replaces(), summary.id()));
@@ -396,6 +412,23 @@ public final class StatementIndex {
 
   private Stream<StatementSummary> streamCurrent() {
     return summariesById.values().stream().filter(summary -> summary.replacedBy() == null);
+  }
+
+  /** Returns the id of the statement before id in its chain that a takeover has lost, or null. */
+  private @Nullable String findLostPredecessor(@Nullable String id) {
+    StatementSummary summary = summariesById.get(id);
+    String previous = null;
+    while (summary != null) {
+      previous = summary.period().previous();
+      summary = summariesById.get(previous);
+    }
+    return previous;
+  }
+
+  private static ServiceException createLostPredecessorError(String lostId) {
+    return createConflict(
+        "The chain's statement with id=%s is lost. Create it again. If its id then differs, replace its successor, with the new id as previous."
+            .formatted(lostId));
   }
 
   private void checkNotReplaced(String field, @Nullable String id) {

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.billing;
 
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
+import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryParser;
@@ -10,6 +11,7 @@ import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.time.Zone;
 import com.caravel.adrollup.query.result.Timestamp;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.util.ArrayList;
@@ -25,7 +27,13 @@ import org.jspecify.annotations.Nullable;
 /** A valid request for a statement. Its dates become instants only together with the catalog. */
 public final class StatementRequest {
   private static final List<String> OWN_FIELDS =
-      List.of("previous", "replaces", "accept_repeats", "accept_unaudited", "accept_expired");
+      List.of(
+          "previous",
+          "replaces",
+          "accept_repeats",
+          "accept_unaudited",
+          "accept_expired",
+          "change_currency");
 
   private final RequestValue body;
   private final ReportQuery selection;
@@ -38,6 +46,9 @@ public final class StatementRequest {
   private final boolean acceptRepeats;
   private final boolean acceptUnaudited;
   private final boolean acceptExpired;
+
+  /** Whether a replacement takes the catalog's currencies; null if the request does not say. */
+  private final @Nullable Boolean changeCurrency;
 
   public StatementRequest(RequestValue body) {
     body.checkFields(
@@ -59,6 +70,8 @@ public final class StatementRequest {
     acceptRepeats = body.getField("accept_repeats").asFlag();
     acceptUnaudited = body.getField("accept_unaudited").asFlag();
     acceptExpired = body.getField("accept_expired").asFlag();
+    RequestValue changeCurrencyField = body.getField("change_currency");
+    changeCurrency = changeCurrencyField.isPresent() ? changeCurrencyField.asFlag() : null;
   }
 
   @Nullable Long getAdvertiser() {
@@ -122,6 +135,39 @@ public final class StatementRequest {
     Timestamp to = isEmpty ? from : new Timestamp(Math.max(from.epochMs(), defaultRange.toMs()));
     return PeriodTerms.of(
         new StatementPeriod(from, to, defaultZone, advertiser, chain.lastId(), replaces), bounds);
+  }
+
+  /**
+   * Returns terms with the currencies that change_currency selects for a replacement. May block.
+   *
+   * @throws ServiceException {@code currency_changed} if that field is absent and a currency
+   *     differs
+   */
+  PeriodTerms selectCurrencies(PeriodTerms terms, StatementIndex index)
+      throws IOException, InterruptedException {
+    if (replaces == null) {
+      return terms;
+    }
+    Map<Long, String> billedCurrencies = index.readTerms(replaces).getCurrencies();
+    if (changeCurrency != null) {
+      return changeCurrency ? terms : terms.withCurrencies(billedCurrencies);
+    }
+    if (index.getSummary(replaces).replacedBy() != null) {
+      // The request is a repetition or a conflict, so it creates no statement.
+      return terms;
+    }
+    billedCurrencies.forEach(
+        (advertiser, billedCurrency) -> {
+          String currency = terms.getBounds(advertiser).currency();
+          if (!billedCurrency.equals(currency)) {
+            throw new ServiceException(
+                ErrorCategory.CONFLICT,
+                "currency_changed",
+                "replaces=%s bills advertiser=%d in currency=%s, but the catalog has currency=%s. Set change_currency=false (--no-change-currency) to keep the billed currencies, or change_currency=true (--change-currency) to relabel the amounts without converting them."
+                    .formatted(replaces, advertiser, billedCurrency, currency));
+          }
+        });
+    return terms;
   }
 
   /** Returns from in zone, or {@link Long#MIN_VALUE} if no count can start there any more. */

@@ -67,7 +67,7 @@ public final class StatementService {
     Settings settings = environment.settings();
     StatementChain chain = index.readPrecedingChain(request, settings);
     List<AdvertiserEntry> entries = catalog.listAllEntries();
-    PeriodTerms requested = request.resolveTerms(entries, chain);
+    PeriodTerms requested = request.selectCurrencies(request.resolveTerms(entries, chain), index);
     PeriodTerms available =
         index.excludeOtherChains(
             requested, zone -> request.resolveCountableStartMs(zone, settings));

@@ -12,10 +12,14 @@ import com.caravel.adrollup.reconcile.ReadPosition;
 import com.caravel.adrollup.reconcile.VersionedDocuments;
 import com.caravel.adrollup.transport.Clock;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,15 +70,16 @@ public final class StatementStore implements StatementSource {
 
   /** Returns an index of every statement that has been returned to a client. */
   public StatementIndex readIndex() throws IOException, InterruptedException {
-    List<String> displacedTexts = ledger.listDisplacedEntries();
-    StatementIndex index = createIndex(ledger.listEntries(), displacedTexts);
+    List<String> displacedTexts = listDisplacedEntries();
+    Map<String, StatementSummary> summariesById =
+        readSummaries(ledger.listEntries(), displacedTexts);
     for (String text : displacedTexts) {
-      if (!index.hasStatement(parseEntry(text).id())) {
+      if (!summariesById.containsKey(parseEntry(text).id())) {
         resolveDisplacedEntry(text, displacedTexts);
-        index = createIndex(ledger.listEntries(), displacedTexts);
+        summariesById = readSummaries(ledger.listEntries(), displacedTexts);
       }
     }
-    return index;
+    return createIndex(summariesById, displacedTexts);
   }
 
   /** Returns a statement. One that this node has copied needs no other node. */
@@ -153,9 +158,11 @@ public final class StatementStore implements StatementSource {
       throws IOException, InterruptedException {
     byte[] content = Json.toBytes(statement);
     String id = DocumentId.computeDigest(content);
+    List<String> displacedTexts = listDisplacedEntries();
     while (true) {
       Ledger.Snapshot snapshot = ledger.takeSnapshot();
-      StatementIndex index = createIndex(snapshot.entries(), List.of());
+      StatementIndex index =
+          createIndex(readSummaries(snapshot.entries(), displacedTexts), displacedTexts);
       for (StatementSummary existing : index.listWithPeriod(statement.period())) {
         if (statement.billsSameAmounts(readStatement(existing))) {
           return existing.id();
@@ -192,12 +199,17 @@ public final class StatementStore implements StatementSource {
     Ledger.Snapshot snapshot;
     do {
       snapshot = ledger.takeSnapshot();
-      StatementIndex index = createIndex(snapshot.entries(), displacedTexts);
+      StatementIndex index =
+          new StatementIndex(this, readSummaries(snapshot.entries(), displacedTexts));
       if (index.hasStatement(id)) {
         return;
       }
       try {
-        index.checkSuccessor(terms, index.readChain(terms.period().previous()));
+        // A replacement does not depend on the statement that it cancels, which may be lost.
+        String replaces = terms.period().replaces();
+        index.checkSuccessor(
+            replaces == null || index.hasStatement(replaces) ? terms : terms.removeReplaces(),
+            index.readChain(terms.period().previous()));
       } catch (ServiceException e) {
         if (e.getCategory() == ErrorCategory.UNAVAILABLE) {
           throw e;
@@ -219,8 +231,76 @@ public final class StatementStore implements StatementSource {
     } while (!ledger.appendEntry(snapshot, text));
   }
 
-  /** The index includes those of displacedTexts that are cancelled, as replaced statements. */
-  private StatementIndex createIndex(List<String> ledgerTexts, List<String> displacedTexts)
+  /** Returns the displaced entries, each after the lost entries that it refers to. */
+  private List<String> listDisplacedEntries() throws IOException, InterruptedException {
+    List<String> displacedTexts = ledger.listDisplacedEntries();
+    if (displacedTexts.isEmpty()) {
+      return displacedTexts;
+    }
+    Set<String> knownIds = new HashSet<>(readSummaries(ledger.listEntries(), List.of()).keySet());
+    for (String text : displacedTexts) {
+      knownIds.add(parseEntry(text).id());
+    }
+    List<String> texts = new ArrayList<>();
+    for (String text : displacedTexts) {
+      rebuildReferencedEntries(parseEntry(text), knownIds, texts);
+      texts.add(text);
+    }
+    return texts;
+  }
+
+  /**
+   * Adds to texts an entry for each statement outside knownIds that entry refers to. The reference
+   * proves that it was in the ledger. Its creation time is lost, so it takes that of entry.
+   */
+  private void rebuildReferencedEntries(LedgerEntry entry, Set<String> knownIds, List<String> texts)
+      throws IOException, InterruptedException {
+    for (String id : Arrays.asList(entry.period().previous(), entry.period().replaces())) {
+      if (id == null || !knownIds.add(id)) {
+        continue;
+      }
+      byte[] content = documents.getDocument(CONTENT_KIND, id);
+      if (content != null) {
+        LedgerEntry rebuilt =
+            new LedgerEntry(
+                ENTRY_FORMAT_VERSION,
+                id,
+                entry.createdAt(),
+                Statement.decode(id, content).period());
+        rebuildReferencedEntries(rebuilt, knownIds, texts);
+        texts.add(Json.MAPPER.writeValueAsString(rebuilt));
+      }
+    }
+  }
+
+  /** Adds to summariesById the displaced statements that are neither appended nor cancelled. */
+  private StatementIndex createIndex(
+      Map<String, StatementSummary> summariesById, List<String> displacedTexts)
+      throws IOException, InterruptedException {
+    for (String text : displacedTexts) {
+      LedgerEntry entry = parseEntry(text);
+      if (!summariesById.containsKey(entry.id())
+          && documents.getDocument(CONTENT_KIND, entry.id()) != null) {
+        addSummary(entry, summariesById);
+      }
+    }
+    return new StatementIndex(this, summariesById);
+  }
+
+  private static void addSummary(LedgerEntry entry, Map<String, StatementSummary> summariesById) {
+    summariesById.put(
+        entry.id(), new StatementSummary(entry.id(), entry.period(), entry.createdAt(), null));
+    if (entry.period().replaces() != null) {
+      summariesById.computeIfPresent(
+          entry.period().replaces(),
+          (id, replaced) ->
+              new StatementSummary(id, replaced.period(), replaced.createdAt(), entry.id()));
+    }
+  }
+
+  /** The result includes those of displacedTexts that are cancelled, as replaced statements. */
+  private Map<String, StatementSummary> readSummaries(
+      List<String> ledgerTexts, List<String> displacedTexts)
       throws IOException, InterruptedException {
     Map<String, StatementSummary> summariesById = new LinkedHashMap<>();
     List<DocumentId> version1Documents = documents.listCompletely(VERSION_1_KIND);
@@ -234,15 +314,7 @@ public final class StatementStore implements StatementSource {
       summariesById.put(id, new StatementSummary(id, period, null, null));
     }
     for (String text : ledgerTexts) {
-      LedgerEntry entry = parseEntry(text);
-      summariesById.put(
-          entry.id(), new StatementSummary(entry.id(), entry.period(), entry.createdAt(), null));
-      if (entry.period().replaces() != null) {
-        summariesById.computeIfPresent(
-            entry.period().replaces(),
-            (id, replaced) ->
-                new StatementSummary(id, replaced.period(), replaced.createdAt(), entry.id()));
-      }
+      addSummary(parseEntry(text), summariesById);
     }
     StatementDowngrade.cancelDuplicates(version1Documents, summariesById);
     if (!displacedTexts.isEmpty()) {
@@ -257,7 +329,7 @@ public final class StatementStore implements StatementSource {
         }
       }
     }
-    return new StatementIndex(this, summariesById);
+    return summariesById;
   }
 
   /** Returns replacedBy of each cancellation, by the id of the cancelled statement. */

@@ -174,7 +174,7 @@ final class InMemoryBilling implements TotalsSource {
       throws IOException, InterruptedException {
     StatementIndex index = createIndex();
     StatementChain chain = index.readPrecedingChain(request, settings);
-    PeriodTerms requested = request.resolveTerms(catalog, chain);
+    PeriodTerms requested = request.selectCurrencies(request.resolveTerms(catalog, chain), index);
     PeriodTerms terms = requested;
     PeriodTerms available = requested;
     if (excludesOtherChains) {

@@ -90,7 +90,13 @@ public final class StatementCommand {
       @Option(
               names = "--accept-expired",
               description = "Bills only whole quarter hours where an exact bound has expired.")
-          boolean acceptExpired)
+          boolean acceptExpired,
+      @Option(
+              names = "--change-currency",
+              negatable = true,
+              description =
+                  "Whether a replacement takes the catalog's currencies where they have changed.")
+          @Nullable Boolean changeCurrency)
       throws IOException, InterruptedException {
     ObjectNode body =
         Json.MAPPER
@@ -104,6 +110,9 @@ public final class StatementCommand {
             .put("accept_repeats", acceptRepeats)
             .put("accept_unaudited", acceptUnaudited)
             .put("accept_expired", acceptExpired);
+    if (changeCurrency != null) {
+      body.put("change_currency", changeCurrency);
+    }
     while (true) {
       try {
         ApiResponse response =

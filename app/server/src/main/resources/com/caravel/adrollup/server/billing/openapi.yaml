@@ -308,6 +308,9 @@ components:
         accept_repeats: {type: boolean}
         accept_unaudited: {type: boolean}
         accept_expired: {type: boolean}
+        change_currency:
+          type: boolean
+          description: Whether a replacement takes the catalog's currencies. Without it, a difference gets 409 currency_changed.
     StatementSummary:
       $ref: "#/components/schemas/StatementPeriod"
       required: [id]

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.LocalDate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements, catalog uploads and open voids that are newer than a backup or a node's disk. */
 class DocumentRecoveryTest {
@@ -273,12 +273,66 @@ class DocumentRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A displaced statement is appended only after its predecessor",
-      withExceptions = AssertionError.class)
   void successorOfALostLedgerEntryIsListed() throws Exception {
     String marchId = fetchJson(STATEMENTS, MARCH).get("id").asText();
-    String lostId = "0".repeat(64);
+    String id = storeContent(marchId, 5, "previous", LOST_ID);
+    storeDisplacedEntry(3, id);
+
+    assertThat(fetchJson(STATEMENTS, null).findValuesAsText("id")).contains(id);
+  }
+
+  @Test
+  void successorOfALostStatementIsBilledAgainOnlyByAReplacement() throws Exception {
+    String marchId = fetchJson(STATEMENTS, MARCH).get("id").asText();
+    String mayId = storeContent(marchId, 5, "previous", LOST_ID);
+    String juneId = storeContent(marchId, 6, "previous", mayId);
+    storeDisplacedEntry(3, mayId);
+    storeDisplacedEntry(4, juneId);
+    String aprilId = fetchJson(STATEMENTS, createMonthRequest(4, marchId)).get("id").asText();
+
+    assertThat(fetchOutcome(STATEMENTS, createMonthRequest(5, aprilId)))
+        .isEqualTo("409 statement_conflict");
+    assertThat(fetchOutcome(STATEMENTS, createMonthRequest(7, juneId)))
+        .isEqualTo("409 statement_conflict");
+    assertThat(fetchJson("/v1/unbilled", null).get("rows")).isEmpty();
+
+    String replacementId =
+        fetchJson(STATEMENTS, createMonthRequest(5, aprilId).put("replaces", mayId))
+            .get("id")
+            .asText();
+    assertThat(fetchJson(VALID_STATEMENTS, null).findValuesAsText("id"))
+        .containsExactly(marchId, aprilId, replacementId);
+    assertThat(fetchJson(STATEMENTS + "?replaced=true", null).findValuesAsText("id"))
+        .containsExactly(mayId, juneId);
+  }
+
+  @Test
+  void lostLedgerEntryIsRebuiltFromItsStatement() throws Exception {
+    String marchId = fetchJson(STATEMENTS, MARCH).get("id").asText();
+    String aprilId = storeContent(marchId, 4, "previous", marchId);
+    String mayId = storeContent(marchId, 5, "previous", aprilId);
+    storeDisplacedEntry(3, mayId);
+
+    assertThat(fetchJson(VALID_STATEMENTS, null).findValuesAsText("id"))
+        .containsExactly(marchId, aprilId, mayId);
+    assertThat(fetchJson(STATEMENTS, createMonthRequest(6, mayId)).get("adjustments")).isEmpty();
+  }
+
+  @Test
+  void replacementOfALostStatementCanBeContinued() throws Exception {
+    String marchId = fetchJson(STATEMENTS, MARCH).get("id").asText();
+    String aprilId = storeContent(marchId, 4, "replaces", LOST_ID);
+    storeDisplacedEntry(3, aprilId);
+
+    String mayId = fetchJson(STATEMENTS, createMonthRequest(5, aprilId)).get("id").asText();
+
+    assertThat(fetchJson(VALID_STATEMENTS, null).findValuesAsText("id"))
+        .containsExactly(marchId, aprilId, mayId);
+  }
+
+  /** Stores a statement for month without rows or a ledger entry, and returns its id. */
+  private String storeContent(String marchId, int month, String referenceField, String referencedId)
+      throws Exception {
     ObjectNode statement =
         (ObjectNode)
             Json.MAPPER.readTree(
@@ -287,27 +341,53 @@ class DocumentRecoveryTest {
                     .findFirst()
                     .orElseThrow()
                     .toFile());
-    ObjectNode period = statement.withObjectProperty("period");
-    period
-        .put("from", "2026-05-01T00:00:00Z")
-        .put("to", "2026-06-01T00:00:00Z")
-        .put("previous", lostId);
+    statement.putArray("rows");
+    statement
+        .withObjectProperty("period")
+        .put("from", formatMonthStart(month))
+        .put("to", formatMonthStart(month + 1))
+        .put(referenceField, referencedId);
     byte[] content = Json.toBytes(statement);
     String id = DocumentId.computeDigest(content);
-    DocumentStore documents =
-        cluster.nodes.getContext("central-1").getComponent(DocumentStore.class);
+    getDocuments().putDocument("statement-content", id, 0, content);
+    return id;
+  }
 
-    // A takeover stores these for an entry that follows a corrupt one.
-    documents.putDocument("statement-content", id, 0, content);
-    documents.putDocument(
-        "displaced-ledger",
-        "3",
-        0,
-        Json.toBytes(
-            Map.of(
-                "format_version", 1, "id", id, "created_at", period.get("to"), "period", period)));
+  /** A takeover stores this for an entry that follows a corrupt one. */
+  private void storeDisplacedEntry(int sequence, String id) throws Exception {
+    JsonNode period =
+        Json.MAPPER.readTree(getDocuments().getDocument("statement-content", id)).get("period");
+    getDocuments()
+        .putDocument(
+            "displaced-ledger",
+            Integer.toString(sequence),
+            0,
+            Json.toBytes(
+                Map.of(
+                    "format_version",
+                    1,
+                    "id",
+                    id,
+                    "created_at",
+                    period.get("to"),
+                    "period",
+                    period)));
+  }
 
-    assertThat(fetchJson(STATEMENTS, null).findValuesAsText("id")).contains(id);
+  private DocumentStore getDocuments() {
+    return cluster.nodes.getContext("central-1").getComponent(DocumentStore.class);
+  }
+
+  private static ObjectNode createMonthRequest(int month, String previous) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("from", formatMonthStart(month))
+        .put("to", formatMonthStart(month + 1))
+        .put("previous", previous);
+  }
+
+  private static String formatMonthStart(int month) {
+    return LocalDate.of(2026, month, 1) + "T00:00:00Z";
   }
 
   private String createStatement(int advertiser) throws Exception {

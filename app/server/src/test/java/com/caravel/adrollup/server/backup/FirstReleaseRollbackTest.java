@@ -114,6 +114,22 @@ class FirstReleaseRollbackTest {
     assertThat(listDocuments("statement." + replacedId)).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value =
+          "Release 0.1.0 stores a repeated request under its digest, beside the downgraded copy",
+      withExceptions = AssertionError.class)
+  void repeatedRequestAfterARollbackLeavesOneStatement() throws Exception {
+    DocumentId copy = createDowngradedStatement();
+    byte[] content = Files.readAllBytes(listDocuments("statement.").getFirst());
+    startCentralNodes(cluster);
+
+    // Release 0.1.0 does this for a repeated request, and lists every document of that kind.
+    getDocuments().putDocument("statement", copy.digest(), 0, content);
+
+    assertThat(getDocuments().listCompletely("statement")).hasSize(1);
+  }
+
   /** Leaves the central nodes stopped. */
   private DocumentId createDowngradedStatement() throws Exception {
     cluster.fetchJson("central-1", STATEMENTS, MARCH);

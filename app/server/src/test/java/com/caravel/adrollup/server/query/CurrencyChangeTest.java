@@ -137,7 +137,7 @@ class CurrencyChangeTest {
     cluster.fetchJson(
         "central-1",
         "/v1/statements",
-        parseRequest("'advertiser': 9, 'replaces': '%s'".formatted(id)));
+        parseRequest("'advertiser': 9, 'replaces': '%s', 'change_currency': true".formatted(id)));
 
     assertThat(entry.at("/former_currencies/0/currency").asText()).isEqualTo("UZS");
     assertThat(entry.at("/former_currencies/0/until").asText()).startsWith("2026-03-02T15:00:00");
