@@ -9,4 +9,4 @@ A later entry bills no event twice and skips none, and the statement can be repl
 
 **Cost.** With `--format csv`, the command reads the statement a second time.
 
-**Test.** `CorrectionIT.statementNamesAdvertisersThatItBillsWithoutACatalogEntry`.
+**Test.** `CorrectionIT.statementNamesAdvertisersThatItBillsWithoutACatalogEntry`. `CatalogTermsTest.advertiserWithALateEntryIsBilledInItsOwnMonths` is expected to fail.

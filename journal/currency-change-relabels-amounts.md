@@ -15,6 +15,8 @@ The planner divides their scans at the change, and omits the periods that a filt
 | Store the history in the entry | A replaced statement would leave it wrong, and changes under 0.2.0 would be missing. |
 
 Unbilled amounts still take the new currency, as the refusal of an unconfirmed change says and as their statement will. So an installation without statements has no history.
+An upload does not say from when its currency applies. The manual's procedure uploads it at least `max_lateness` after the change, and the correction of a typing error applies to all times.
+Both need the relabelling, so avoiding it takes a new input: a date of effect.
 
 **Cost.** Reports that added amounts across a change are refused. Each report with amounts compares the lists of statements and entries with cached ones, and the first after a start reads
 every statement; neither was measured.

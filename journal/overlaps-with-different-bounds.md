@@ -18,4 +18,7 @@ Dividing the change by the stored sums alone cannot work: one event in the overl
 was saved before that statement but reached the store after it. Nothing stored tells it from an event that the statement read. Once a bound of the overlap inside a quarter hour has expired, its further changes are adjusted by both chains.
 `ChainOwnershipTest.adjustsOnceAfterAnEarlierReleaseHasExpiredTheOverlap` is expected to fail.
 
+No rule is exact there. Take the statements above, and equal events of one campaign on 10 and 20 January. One was saved before both statements, and the other between them.
+In both orders each statement bills one event, and the rollups are equal. If 20 January was saved last, nothing is due; otherwise the event of 10 January is due.
+
 **Tests.** `ChainOwnershipTest`; `BillingModelTest.adjustsStoredChainsWithDifferentBoundsOnce`; `SavedTotalsTest`.

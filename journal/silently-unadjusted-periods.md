@@ -9,8 +9,14 @@
 
 **Fix.** A statement lists such periods in `unadjusted_periods`, and then has format version 3.
 
-**Open.** The amount is still not billed. The stored sum is that of an expired and a retained part, so a change of the retained part equals another division of that sum.
-[Times of saving](overlaps-with-different-bounds.md) could identify the changes since the chain's last statement; that was not built.
-`DeletionAssessmentTest.adjustsAPeriodThatAnUnguardedExpiryHasLeftWithoutAReadableStart` is expected to fail.
+If only raw rows have expired, `ExpiredStartRecount` also adjusts each campaign that has no event in the quarter hour of the period's start: its sum is exact without that bound.
+That costs two rollup queries for each such range. It skips a campaign whose earlier adjustments could belong to another period, and an advertiser in an overlap.
+
+**Open.** Other changes are still not billed. The stored sum is that of an expired and a retained part. Suppose that it is 1, and the retained part now has one event.
+Either the statement billed that event and nothing is due, or it billed an expired one and 1 is due. Only the event's [time of saving](overlaps-with-different-bounds.md) can differ between these histories.
+It has none at feature level 1, and the same one if a cut-off site held it, so no rule is exact.
+
+For other events that time would decide. This was not built: it needs a scan of all advertisers' raw rows in the period, on one thread of each shard, for which the chain would wait.
+`DeletionAssessmentTest.adjustsAPeriodWhoseFirstRollupsAnUnguardedExpiryHasDeleted` is expected to fail.
 
 **Tests.** `DeletionAssessmentTest`.

@@ -15,4 +15,4 @@ Deleting the document was not tried, because a reclaim could then remove the las
 **Cost.** One pass over the version 1 documents for each index.
 
 **Tests.** In `FirstReleaseRollbackTest`: `upgradeCancelsTheDuplicateOfADowngradedStatement` and `downgradeNamesAReplacedStatementOfVersion1`.
-`downgradeHidesAReplacedStatementOfVersion1` is expected to fail.
+`downgradeHidesAReplacedStatementOfVersion1` and `repeatedRequestAfterARollbackLeavesOneStatement` are expected to fail.

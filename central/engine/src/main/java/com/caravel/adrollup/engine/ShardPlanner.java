@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Asks a snapshot for the scans of a query. Thread-safe. */
 final class ShardPlanner {
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
+  private static final long QUARTER_HOUR_MS = Duration.ofMinutes(15).toMillis();
   private static final int MAX_TASK_COUNT = 1024;
   private static final int ADVERTISER_DAYS_PER_TASK = 4;
 
@@ -186,10 +187,31 @@ final class ShardPlanner {
         advertiser == null ? new TreeSet<>(periodsByAdvertiser.keySet()) : Set.of(advertiser)) {
       for (CurrencyPeriod period : periodsByAdvertiser.getOrDefault(id, List.of())) {
         if (!period.excluded() && period.overlapsRange(range)) {
-          scans.addAll(planner.planScans(id, period.clipRange(range)));
+          TimeRange part = period.clipRange(range);
+          long fromMs = alignChangeMs(id, part.fromMs(), range, planner);
+          long toMs = alignChangeMs(id, part.toMs(), range, planner);
+          if (fromMs < toMs) {
+            scans.addAll(planner.planScans(id, new TimeRange(fromMs, toMs)));
+          }
         }
       }
     }
+  }
+
+  /**
+   * Returns the end of the quarter hour around changeMs if advertiser has no event in it, and else
+   * changeMs. Only raw rows, which may have expired, can divide a quarter hour.
+   */
+  private static long alignChangeMs(
+      long advertiser, long changeMs, TimeRange range, RangePlanner planner) {
+    long fromMs = changeMs - Math.floorMod(changeMs, QUARTER_HOUR_MS);
+    long toMs = fromMs + QUARTER_HOUR_MS;
+    boolean dividesQuarterHour =
+        fromMs < changeMs && fromMs >= range.fromMs() && toMs <= range.toMs();
+    return dividesQuarterHour
+            && planner.planScans(advertiser, new TimeRange(fromMs, toMs)).isEmpty()
+        ? toMs
+        : changeMs;
   }
 
   /** Returns the only advertisers that can match {@code query}, or a single null for all. */

@@ -31,6 +31,9 @@ final class ChainBalance {
 
   private final List<StatementRow> attributedAdjustments = new ArrayList<>();
 
+  /** For each statement, the result of {@link ExpiredStartRecount#computeChanges}. */
+  private final List<List<StatementRow>> expiredStartChanges = new ArrayList<>();
+
   private final OverlapTotals overlapTotals;
   private final List<ForeignChanges> unstoredChanges = new ArrayList<>();
   private final Set<UnadjustedPeriod> unadjustedPeriods = new LinkedHashSet<>();
@@ -52,10 +55,10 @@ final class ChainBalance {
       RetentionFloors floors,
       TotalsSource totals)
       throws InterruptedException {
+    List<Statement> statements =
+        Stream.concat(chain.statements().stream(), Stream.ofNullable(replaced)).toList();
     List<SavedTotals> storedTotals =
-        Stream.concat(chain.statements().stream(), Stream.ofNullable(replaced))
-            .flatMap(statement -> statement.overlapTotals().stream())
-            .toList();
+        statements.stream().flatMap(statement -> statement.overlapTotals().stream()).toList();
     ChainBalance balance = new ChainBalance(chain, new OverlapTotals(totals, floors, storedTotals));
     List<BilledPeriod> billedPeriods = chain.listPeriods(next);
     for (BilledPeriod counted : chain.listCountedPeriods(next, floors)) {
@@ -88,6 +91,11 @@ final class ChainBalance {
         balance.attributeAdjustment(adjustment, balance.periods.subList(0, index));
       }
     }
+    ExpiredStartRecount recount = new ExpiredStartRecount(chain, statements, floors, totals);
+    for (BilledPeriod period : chain.listExpiredStartPeriods(next, floors)) {
+      balance.expiredStartChanges.add(
+          recount.computeChanges(balance.expiredStartChanges.size(), period));
+    }
     return balance;
   }
 
@@ -104,12 +112,15 @@ final class ChainBalance {
     Map<Long, String> currencies = new HashMap<>(presentCurrencies);
     for (PeriodBalance period : periods.subList(0, terms.size()).reversed()) {
       currencies.putAll(terms.get(period.index()).getCurrencies());
+      Stream<StatementRow> changes =
+          period.unbilled().listRows().stream()
+              .filter(row -> !period.counted().isEmptyFor(row.advertiser()))
+              .filter(row -> !chain.isCeded(period.index(), row.advertiser()));
       adjustments.addAll(
           0,
-          period.unbilled().listRows().stream()
+          Stream.concat(changes, expiredStartChanges.get(period.index()).stream())
               .filter(row -> !purgedAdvertisers.contains(row.advertiser()))
-              .filter(row -> !period.counted().isEmptyFor(row.advertiser()))
-              .filter(row -> !chain.isCeded(period.index(), row.advertiser()))
+              .sorted(StatementRow.KEY_ORDER)
               .map(
                   row ->
                       row.withLabels(
@@ -124,10 +135,16 @@ final class ChainBalance {
     return periods.getLast().unbilled().listRows();
   }
 
-  /** Returns whether countedPeriods has the same range as this for the period of adjustment. */
-  boolean isCountedAlike(StatementRow adjustment, List<BilledPeriod> countedPeriods) {
+  /** Returns whether the arguments count the period of adjustment as this does. */
+  boolean isCountedAlike(
+      StatementRow adjustment,
+      List<BilledPeriod> countedPeriods,
+      List<BilledPeriod> expiredStartPeriods) {
     PeriodBalance period = getPeriod(adjustment);
     long advertiser = adjustment.advertiser();
+    if (hasExpired(adjustment)) {
+      return !expiredStartPeriods.get(period.index()).isEmptyFor(advertiser);
+    }
     return period
         .counted()
         .getRange(advertiser)

@@ -126,8 +126,9 @@ final class DeletionAssessment {
               new Timestamp(deleted.getRange(row.advertiser()).fromMs())));
     }
     List<BilledPeriod> countedLater = chain.listCountedPeriods(deleted, raisedFloors);
+    List<BilledPeriod> expiredStartLater = chain.listExpiredStartPeriods(deleted, raisedFloors);
     balance.listAdjustments(currencies, Set.of()).stream()
-        .filter(row -> !balance.isCountedAlike(row, countedLater))
+        .filter(row -> !balance.isCountedAlike(row, countedLater, expiredStartLater))
         .forEach(rows::add);
   }
 

@@ -43,6 +43,12 @@ public record RetentionFloors(long rawFloorMs, long rollupFloorMs) {
         : new TimeRange(Math.ceilDiv(fromMs, QUARTER_HOUR_MS) * QUARTER_HOUR_MS, range.toMs());
   }
 
+  /** Returns the quarter hour that contains the start of range, or range if it is empty. */
+  static TimeRange getFirstQuarterHour(TimeRange range) {
+    long fromMs = range.fromMs() - Math.floorMod(range.fromMs(), QUARTER_HOUR_MS);
+    return BilledPeriod.isEmpty(range) ? range : new TimeRange(fromMs, fromMs + QUARTER_HOUR_MS);
+  }
+
   /** Returns range with a readable end, unless it is empty or ends before the rollup floor. */
   TimeRange roundEndDown(TimeRange range) {
     long toMs = range.toMs();

@@ -108,6 +108,26 @@ record StatementChain(
     return counted;
   }
 
+  /**
+   * Returns each statement's period with only the ranges that can still change and have all their
+   * rollups, but that {@link #listCountedPeriods} omits for lack of a readable start.
+   */
+  List<BilledPeriod> listExpiredStartPeriods(BilledPeriod next, RetentionFloors floors) {
+    List<BilledPeriod> counted = listCountedPeriods(next, floors);
+    List<BilledPeriod> periods = new ArrayList<>();
+    for (BilledPeriod adjusted : listAdjustedPeriods()) {
+      periods.add(
+          adjusted
+              .selectRangesEmptyIn(counted.get(periods.size()))
+              .mapRanges(
+                  range ->
+                      range.fromMs() >= floors.rollupFloorMs() && range.toMs() > floors.rawFloorMs()
+                          ? range
+                          : new TimeRange(range.toMs(), range.toMs())));
+    }
+    return periods;
+  }
+
   /** Returns the ranges of next that cannot be counted, and empty ranges in place of the others. */
   BilledPeriod selectUncountable(BilledPeriod next, RetentionFloors floors) {
     return next.selectRangesEmptyIn(listCountedPeriods(next, floors).getLast());

@@ -131,7 +131,23 @@ record StatementDraft(
   }
 
   private List<BilledPeriod> listCountedPeriods() {
-    return chain.listCountedPeriods(getNewPeriod(), RetentionFloors.of(settings));
+    RetentionFloors floors = RetentionFloors.of(settings);
+    List<BilledPeriod> periods = new ArrayList<>(chain.listCountedPeriods(getNewPeriod(), floors));
+    List<BilledPeriod> expiredStartPeriods = chain.listExpiredStartPeriods(getNewPeriod(), floors);
+    for (int index = 0; index < expiredStartPeriods.size(); index++) {
+      periods.set(
+          index,
+          periods
+              .get(index)
+              .combineRanges(
+                  expiredStartPeriods.get(index),
+                  (counted, range) ->
+                      BilledPeriod.isEmpty(range)
+                          ? counted
+                          : new TimeRange(
+                              RetentionFloors.getFirstQuarterHour(range).fromMs(), range.toMs())));
+    }
+    return periods;
   }
 
   private void checkCountable() {

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -462,10 +463,13 @@ class BillingModelTest {
       }
     }
 
-    private void checkBilledCosts(boolean isFinished) {
+    private void checkBilledCosts(boolean isFinished) throws Exception {
       List<Long> billedCosts = billing.listBilledCosts();
       for (int index = 0; index < billedCosts.size(); index++) {
         long billedCost = billedCosts.get(index) - duplicateCosts.getOrDefault(index, 0L);
+        if (!isFinished && !costHistories.get(index).contains(billedCost)) {
+          billedCost += computeDeferredCost(index);
+        }
         assertThat(costHistories.get(index)).as("index=%d", index).contains(billedCost);
         if (isFinished && !isExempt(index)) {
           assertThat(billedCost)
@@ -473,6 +477,24 @@ class BillingModelTest {
               .isEqualTo(isInChain(index) ? billing.charges.get(index).costMicros() : 0);
         }
       }
+    }
+
+    /**
+     * Returns the unbilled cost of a charge that replaced statements of both chains had billed, and
+     * else 0. The second replacement can leave a part of it to the other chain's next statement.
+     */
+    private long computeDeferredCost(int index) throws Exception {
+      long replacedCount =
+          chains.stream()
+              .flatMap(chain -> Stream.ofNullable(chain.replacedStoredId))
+              .filter(id -> billing.listBilledCosts(List.of(id)).get(index) != 0)
+              .count();
+      return replacedCount < 2
+          ? 0
+          : billing.assessPurge(billing.charges.get(index).advertiser()).rows().stream()
+              .filter(row -> row.campaign() == index)
+              .mapToLong(row -> row.costMicros().longValueExact())
+              .sum();
     }
 
     private boolean isExempt(int index) {

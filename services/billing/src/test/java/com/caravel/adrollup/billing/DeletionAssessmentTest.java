@@ -151,12 +151,42 @@ class DeletionAssessmentTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The billed sum includes a part that can no longer be counted",
-      withExceptions = AssertionError.class)
   void adjustsAPeriodThatAnUnguardedExpiryHasLeftWithoutAReadableStart() throws Exception {
     String february = billing.createIndependentStatement(JANUARY_END, "2026-03-01");
     billing.setFloors("2026-02-10", "");
+    billing.addCharge(1, "2026-02-20T10:00:00Z", 5_000);
+
+    billing.createStatement("2026-03-01", "2026-04-01", "previous", february);
+
+    assertThat(billing.listBilledCosts()).containsExactly(5_000L);
+  }
+
+  @Test
+  void changeAfterAnExpiredStartBlocksExpiryUntilItIsBilledOnce() throws Exception {
+    billing.addCharge(1, "2026-01-31T23:59:58Z", 100);
+    billing.addCharge(1, "2026-01-31T23:59:59.500Z", 200);
+    billing.addCharge(1, "2026-02-05T00:00:00Z", 400);
+    String february = billing.createIndependentStatement(JANUARY_END, "2026-03-01");
+    billing.setFloors("2026-02-10", "");
+    billing.addCharge(1, "2026-02-20T10:00:00Z", 5_000);
+    assertThat(listCosts(billing.assessExpiry("2026-02-25", ""))).isEmpty();
+    assertThat(listCosts(billing.assessExpiry("2026-03-01", ""))).containsExactly(5_000L);
+
+    String march = billing.createStatement("2026-03-01", "2026-04-01", "previous", february);
+    String replacement = billing.createStatement("2026-03-01", "2026-04-01", "replaces", march);
+    billing.createStatement("2026-04-01", "2026-05-01", "previous", replacement);
+
+    assertThat(billing.listBilledCosts()).containsExactly(0L, 200L, 400L, 5_000L);
+    assertThat(listCosts(billing.assessExpiry("2026-03-01", ""))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The billed sum includes a part that can no longer be counted",
+      withExceptions = AssertionError.class)
+  void adjustsAPeriodWhoseFirstRollupsAnUnguardedExpiryHasDeleted() throws Exception {
+    String february = billing.createIndependentStatement("2026-02-01", "2026-03-01");
+    billing.setFloors("2026-02-10", "2026-02-10");
     billing.addCharge(1, "2026-02-20T10:00:00Z", 5_000);
 
     billing.createStatement("2026-03-01", "2026-04-01", "previous", february);

@@ -45,6 +45,7 @@ class DocumentRecoveryTest {
   private static final String STATEMENTS = "/v1/statements";
   private static final String VALID_STATEMENTS = STATEMENTS + "?replaced=false";
   private static final String OPEN_VOIDS = "/v1/open-voids";
+  private static final String LOST_ID = "0".repeat(64);
 
   @TempDir private Path root;
   private Path storage;
