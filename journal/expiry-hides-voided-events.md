@@ -17,6 +17,6 @@ instead of 100. `void-late` failed with `data_expired`, so February stayed at 40
 
 Refusing every expiry that reaches into an open void would have been simpler, but a void with a distant end would stop retention for good.
 
-**Cost.** One report for each open void and check. An expiry that is killed after its last step leaves the voids untrimmed, and their statement may need `--skip-expired`.
+**Cost.** One report for each open void and check.
 
 **Tests.** `OpenVoidTest` for statements, and `CorrectionIT.expiryWaitsForOpenVoidsAndVoidLateContinuesAfterAForcedOne` for the commands.

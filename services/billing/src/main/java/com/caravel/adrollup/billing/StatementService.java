@@ -138,7 +138,7 @@ public final class StatementService {
             amounts.attributedAdjustments(),
             notes,
             amounts.overlapTotals());
-    String id = store.addStatement(statement, chain, view.getReadPosition());
+    String id = store.addStatement(statement, chain, view.getReadPosition(), settings);
     if (!request.acceptsRepeats()) {
       repeatChecks.recordCheck(id, acceptingAdvertisers);
     }

@@ -7,6 +7,8 @@ import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.error.UnsupportedFormatException;
+import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.reconcile.ReadPosition;
 import com.caravel.adrollup.reconcile.VersionedDocuments;
@@ -82,6 +84,14 @@ public final class StatementStore implements StatementSource {
     return createIndex(summariesById, displacedTexts);
   }
 
+  /**
+   * Works like {@link #readIndex}, but no append under an older topology can succeed afterwards.
+   */
+  StatementIndex readFinalIndex() throws IOException, InterruptedException {
+    var _ = ledger.takeSnapshot();
+    return readIndex();
+  }
+
   /** Returns a statement. One that this node has copied needs no other node. */
   public Statement getStatement(String id) throws IOException, InterruptedException {
     if (!id.matches("[0-9a-f]{64}")) {
@@ -152,9 +162,12 @@ public final class StatementStore implements StatementSource {
   /**
    * Adds statement as the successor of chain, unless an equal statement exists, and returns the id.
    *
-   * @throws ServiceException CONFLICT if a different statement overlaps it
+   * @param settings those with which statement was computed
+   * @throws ServiceException CONFLICT if a different statement overlaps it, and UNAVAILABLE if a
+   *     deletion is pending or has changed settings
    */
-  String addStatement(Statement statement, StatementChain chain, ReadPosition position)
+  String addStatement(
+      Statement statement, StatementChain chain, ReadPosition position, Settings settings)
       throws IOException, InterruptedException {
     byte[] content = Json.toBytes(statement);
     String id = DocumentId.computeDigest(content);
@@ -169,6 +182,7 @@ public final class StatementStore implements StatementSource {
         }
       }
       index.checkSuccessor(statement.getTerms(), chain);
+      checkNoDeletion(settings, snapshot.topology().settings());
       documents.putDocument(
           POSITION_KIND,
           id,
@@ -181,6 +195,20 @@ public final class StatementStore implements StatementSource {
       if (ledger.appendEntry(snapshot, Json.MAPPER.writeValueAsString(entry))) {
         return id;
       }
+    }
+  }
+
+  /** A deletion's check of unbilled amounts is valid only for the statements that it has read. */
+  static void checkNoDeletion(Settings initial, Settings current) {
+    if (RetentionSettings.isDeletionPending(current)
+        || !RetentionFloors.of(initial).equals(RetentionFloors.of(current))
+        || !initial
+            .get(RetentionSettings.PURGED_ADVERTISERS)
+            .equals(current.get(RetentionSettings.PURGED_ADVERTISERS))) {
+      throw ServiceException.unavailable(
+          "retention_changed",
+          "A purge or an expiry ran during this request. Repeat the request. If 'adrollup retention' was interrupted, run it again first.",
+          1_000);
     }
   }
 

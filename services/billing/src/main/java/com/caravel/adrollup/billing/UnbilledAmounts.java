@@ -75,8 +75,12 @@ public record UnbilledAmounts(
   public Exposure assessDeletion(
       @Nullable Long advertiser, RetentionFloors floors, CompletenessRequirement requirement)
       throws IOException, InterruptedException {
+    StatementIndex index = store.readIndex();
+    if (RetentionSettings.isDeletionPending(environment.settings())) {
+      index = store.readFinalIndex();
+    }
     return new DeletionAssessment(advertiser, floors, environment::settings)
-        .computeExposure(store.readIndex(), createQueries(requirement), readCurrencies());
+        .computeExposure(index, createQueries(requirement), readCurrencies());
   }
 
   private PeriodQueries createQueries(CompletenessRequirement requirement) {

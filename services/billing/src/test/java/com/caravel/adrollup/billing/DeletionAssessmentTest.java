@@ -194,6 +194,16 @@ class DeletionAssessmentTest {
     assertThat(billing.listBilledCosts()).containsExactly(5_000L);
   }
 
+  @Test
+  void statementThatWasComputedBeforeAnExpiryIsNotStoredAfterIt() {
+    var initial = billing.settings;
+    billing.setFloors("2026-02-10", "2026-02-10");
+
+    StatementStore.checkNoDeletion(billing.settings, billing.settings);
+    assertThatThrownBy(() -> StatementStore.checkNoDeletion(initial, billing.settings))
+        .hasFieldOrPropertyWithValue("code", "retention_changed");
+  }
+
   private static List<Long> listCosts(UnbilledAmounts.Exposure exposure) {
     return exposure.rows().stream().map(row -> row.costMicros().longValueExact()).toList();
   }

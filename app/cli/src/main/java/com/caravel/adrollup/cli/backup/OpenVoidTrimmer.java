@@ -3,8 +3,10 @@ package com.caravel.adrollup.cli.backup;
 import com.caravel.adrollup.cli.topology.ChangeExecutor;
 import com.caravel.adrollup.cli.topology.ControlClient;
 import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.control.change.UpdateSettings;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.Settings;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Instant;
@@ -18,19 +20,22 @@ final class OpenVoidTrimmer {
 
   private OpenVoidTrimmer() {}
 
-  /** Trims the voids without days before checkedFromMs, the raw floor before the expiry. */
-  static void trimVoids(ChangeExecutor executor, long checkedFromMs)
-      throws IOException, InterruptedException {
-    long floorMs =
-        executor.getDirectory().readTopology().settings().get(RetentionSettings.RAW_FLOOR);
-    if (floorMs <= checkedFromMs) {
+  /**
+   * Trims the voids without days before {@link RetentionSettings#UNTRIMMED_FROM}, and clears it.
+   */
+  static void trimVoids(ChangeExecutor executor) throws IOException, InterruptedException {
+    Settings settings = executor.observeCluster().topology().settings();
+    long checkedFromMs = settings.get(RetentionSettings.UNTRIMMED_FROM);
+    long floorMs = settings.get(RetentionSettings.RAW_FLOOR);
+    if (checkedFromMs == RetentionSettings.NO_FLOOR) {
       return;
     }
     ControlClient client = new ControlClient(executor.getDirectory());
     String response = client.sendRequest(ApiRequest.of("GET", PATH), UnbilledGuard.REQUEST_TIMEOUT);
     for (JsonNode openVoid : Json.MAPPER.readTree(response).path("open_voids")) {
       long fromMs = Instant.parse(openVoid.at("/selection/from").asText()).toEpochMilli();
-      if (checkedFromMs <= fromMs && fromMs < floorMs) {
+      // No event has a negative time.
+      if (checkedFromMs <= Math.max(0, fromMs) && fromMs < floorMs) {
         client.sendRequest(
             ApiRequest.of("POST", "%s/%s/trim".formatted(PATH, openVoid.path("id").asText()))
                 .withJsonBody(
@@ -41,5 +46,13 @@ final class OpenVoidTrimmer {
             UnbilledGuard.REQUEST_TIMEOUT);
       }
     }
+    executor
+        .withoutTimeout()
+        .executeChange(
+            new UpdateSettings(
+                current ->
+                    current.get(RetentionSettings.RAW_FLOOR) == floorMs
+                        ? current.with(RetentionSettings.UNTRIMMED_FROM.key(), "")
+                        : current));
   }
 }

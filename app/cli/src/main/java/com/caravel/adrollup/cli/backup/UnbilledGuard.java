@@ -28,8 +28,9 @@ import picocli.CommandLine.Option;
  * Keeps a retention command from deleting amounts that a chain of statements has yet to bill.
  *
  * <p>A deletion has two topology versions: a <em>fence</em>, with which the sites reject the
- * affected events, and the deletion itself. The check precedes each. The first keeps a command that
- * will be refused from disturbing senders, and the second sees every event that can be deleted.
+ * affected events and the ledger rejects statements, and the deletion itself. The check precedes
+ * each. The first keeps a command that will be refused from disturbing senders, and the second sees
+ * every event that can be deleted.
  */
 final class UnbilledGuard {
   private static final String REMEDY = "or pass --discard-unbilled";
@@ -65,16 +66,14 @@ final class UnbilledGuard {
     if (rollupFloor != null) {
       parameters += (parameters.isEmpty() ? "" : "&") + "before=" + rollupFloor;
     }
-    long previousFloorMs =
-        executor.observeCluster().topology().settings().get(RetentionSettings.RAW_FLOOR);
+    // An interrupted command may have published its floors.
+    OpenVoidTrimmer.trimVoids(executor);
     executeDeletion(
         executor,
-        new RaiseRetentionFloors(rawFloor, rollupFloor),
+        new RaiseRetentionFloors(rawFloor, rollupFloor, !discardUnbilled),
         parameters,
         RaiseRetentionFloors::removeFence);
-    if (!discardUnbilled) {
-      OpenVoidTrimmer.trimVoids(executor, previousFloorMs);
-    }
+    OpenVoidTrimmer.trimVoids(executor);
   }
 
   /**

@@ -6,6 +6,9 @@ import com.caravel.adrollup.cli.Main;
 import com.caravel.adrollup.cli.topology.ControlClient;
 import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.control.change.RaiseRetentionFloors;
+import com.caravel.adrollup.control.change.Step;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
@@ -14,6 +17,7 @@ import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.node.Node;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
+import com.caravel.adrollup.server.topology.TopologyFeature;
 import com.caravel.adrollup.transport.system.Poller;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -117,6 +121,41 @@ class RetentionCommandTest {
   }
 
   @Test
+  void expiryOfOnlyRollupsHoldsBackStatementsUntilItEnds() throws Exception {
+    String januaryId = createStatement("2026-01-01", "2026-02-01", null).get("id").asText();
+    assertThat(runRetention("expire", "--raw-before", "2026-02-01")).isEmpty();
+
+    Settings fenced = publishNextStep(new RaiseRetentionFloors(null, "2026-02-01", true));
+
+    assertThat(RetentionSettings.isDeletionPending(fenced)).isTrue();
+    assertThat(fenced.get(RetentionSettings.ROLLUP_FLOOR)).isEqualTo(RetentionSettings.NO_FLOOR);
+    assertThat(runRetention(EXPIRE_JANUARY)).isEmpty();
+    assertThat(createStatement("2026-02-01", "2026-03-01", januaryId).has("id")).isTrue();
+  }
+
+  @Test
+  void expiryTrimsTheVoidsOfACommandThatWasInterruptedAfterPublishing() throws Exception {
+    createStatement("2026-01-01", "2026-02-01", null);
+    ControlClient control = new ControlClient(directory);
+    control.sendRequest(
+        ApiRequest.of("POST", "/v1/open-voids")
+            .withJsonBody(
+                Json.MAPPER.valueToTree(
+                    Map.of("advertiser", 1, "from", "2026-01-01", "to", "2026-03-01"))),
+        Duration.ofMinutes(1));
+    RaiseRetentionFloors change = new RaiseRetentionFloors("2026-02-01", "2026-02-01", true);
+    publishNextStep(change);
+    assertThat(publishNextStep(change).asMap()).containsKey(RetentionSettings.RAW_FLOOR.key());
+
+    assertThat(runRetention(EXPIRE_JANUARY)).isEmpty();
+
+    String response =
+        control.sendRequest(ApiRequest.of("GET", "/v1/open-voids"), Duration.ofMinutes(1));
+    assertThat(Json.MAPPER.readTree(response).at("/open_voids/0/selection/from").asText())
+        .startsWith("2026-02-01");
+  }
+
+  @Test
   void firstRollingWindowIgnoresAJumpOfAllClocks() throws Exception {
     // All clocks seem to have jumped from this time since the cluster was created.
     try (Stream<Path> files = Files.list(directory.root().resolve("keys"))) {
@@ -129,6 +168,36 @@ class RetentionCommandTest {
 
     assertThat(directory.readTopology().settings().asMap())
         .containsEntry(RetentionSettings.RAW_FLOOR.key(), "2026-04-03");
+  }
+
+  /** Returns the settings of the next topology of change, once every node has it. */
+  private Settings publishNextStep(RaiseRetentionFloors change) throws Exception {
+    ControlClient control = new ControlClient(directory);
+    List<Topology> successors = new ArrayList<>();
+    poller.waitUntil(
+        "the change has a topology to publish",
+        () ->
+            change.planStep(
+                        Json.MAPPER.readValue(
+                            control.sendRequest(
+                                ApiRequest.of("GET", TopologyFeature.OBSERVATION_PATH),
+                                Duration.ofMinutes(1)),
+                            ClusterObservation.class))
+                    instanceof Step.Publish(Topology successor, _)
+                && successors.add(successor));
+    Topology signed = directory.signTopology(successors.getFirst());
+    control.sendRequest(
+        ApiRequest.of("PUT", "/v1/topology").withBody("application/json", Json.toBytes(signed)),
+        Duration.ofMinutes(1));
+    poller.waitUntil(
+        "all nodes have the topology",
+        () ->
+            cluster.nodes.stream()
+                .allMatch(
+                    node ->
+                        node.getContext().getEnvironment().topology().version()
+                            == signed.version()));
+    return signed.settings();
   }
 
   /** Returns the error output. */

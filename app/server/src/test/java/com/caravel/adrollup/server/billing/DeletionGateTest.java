@@ -100,6 +100,27 @@ class DeletionGateTest {
   }
 
   @Test
+  void statementWaitsForAPendingPurge(@TempDir Path root) throws Exception {
+    try (BillingCluster cluster = new BillingCluster(root)) {
+      cluster.sendEvents(List.of(BillingCluster.createEvent(0, BillingCluster.MARCH_MS, 5)));
+      Map<String, String> request = Map.of("from", "2026-03-01", "to", "2026-04-01");
+      cluster.installSetting(RetentionSettings.PURGING_ADVERTISERS.key(), "7");
+      AtomicReference<String> outcome = new AtomicReference<>();
+      TestCluster.waitUntil(
+          () -> {
+            outcome.set(
+                TestCluster.getOutcome(
+                    cluster.sendRequest("central-1", Scope.BILLING, "/v1/statements", request)));
+            return Set.of("200", "503 retention_changed").contains(outcome.get());
+          });
+
+      assertThat(outcome).hasValue("503 retention_changed");
+      cluster.installSetting(RetentionSettings.PURGING_ADVERTISERS.key(), "");
+      assertThat(cluster.requestStatement(request).statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void reportCountsNoPartOfAnAdvertiserWhileShardsApplyItsPurge(@TempDir Path root)
       throws Exception {
     try (BillingCluster cluster = new BillingCluster(root, Map.of(), 2)) {

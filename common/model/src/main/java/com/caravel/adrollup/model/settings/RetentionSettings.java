@@ -55,6 +55,18 @@ public final class RetentionSettings {
           "Comma-separated shards that were split from one with rollups of expired raw rows.",
           RetentionSettings::parseIds);
 
+  public static final Setting<Boolean> EXPIRY_IN_PROGRESS =
+      new Setting<>(
+          "retention_expiry_in_progress",
+          "false",
+          "Whether new statements wait for an expiry.",
+          Boolean::valueOf);
+
+  public static final Setting<Long> UNTRIMMED_FROM =
+      declareFloor(
+          "retention_untrimmed_from",
+          "First UTC day that an expiry has checked but not yet removed from the open voids.");
+
   /** Only {@code adrollup retention} and shard splits change these. */
   public static final List<Setting<?>> ALL =
       List.of(
@@ -64,7 +76,9 @@ public final class RetentionSettings {
           BARRIER,
           PURGED_ADVERTISERS,
           PURGING_ADVERTISERS,
-          INHERITING_SHARDS);
+          INHERITING_SHARDS,
+          EXPIRY_IN_PROGRESS,
+          UNTRIMMED_FROM);
 
   private RetentionSettings() {}
 
@@ -86,6 +100,11 @@ public final class RetentionSettings {
     Set<Long> ids = new HashSet<>(settings.get(PURGED_ADVERTISERS));
     ids.addAll(settings.get(PURGING_ADVERTISERS));
     return ids;
+  }
+
+  /** Returns whether a purge or an expiry is between its fence and its deletion. */
+  public static boolean isDeletionPending(Settings settings) {
+    return settings.get(EXPIRY_IN_PROGRESS) || !settings.get(PURGING_ADVERTISERS).isEmpty();
   }
 
   private static Settings setIds(Settings settings, Setting<Set<Long>> setting, Set<Long> ids) {

@@ -11,16 +11,19 @@ import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Raises the retention floors in two versions. The first makes sites reject older events. The
- * second has the floors and a barrier, the batches saved until then, so that every replica freezes
- * the same long-term rollups.
+ * Raises the retention floors in two versions. The first makes sites reject older events, and holds
+ * back new statements. The second has the floors and a barrier, the batches saved until then, so
+ * that every replica freezes the same long-term rollups.
  */
 public final class RaiseRetentionFloors implements TopologyChange {
   private final Settings floors;
+  private final boolean isChecked;
 
   /** The batches that sites held once they all rejected events before the raw floor. */
   private @Nullable Coverage savedBatches;
@@ -29,6 +32,13 @@ public final class RaiseRetentionFloors implements TopologyChange {
 
   /** Takes dates such as 2026-01-31. A null floor stays as it is. */
   public RaiseRetentionFloors(@Nullable String rawFloor, @Nullable String rollupFloor) {
+    this(rawFloor, rollupFloor, false);
+  }
+
+  /** With isChecked, the caller checks the open voids, and the change records days to trim. */
+  public RaiseRetentionFloors(
+      @Nullable String rawFloor, @Nullable String rollupFloor, boolean isChecked) {
+    this.isChecked = isChecked;
     Settings settings = Settings.DEFAULTS;
     if (rawFloor != null) {
       settings = settings.with(RetentionSettings.RAW_FLOOR.key(), rawFloor);
@@ -49,11 +59,14 @@ public final class RaiseRetentionFloors implements TopologyChange {
       return new Step.Done("The retention floors are published");
     }
     checkFloors(observation, target);
+    Settings fenced = current.with(RetentionSettings.EXPIRY_IN_PROGRESS.key(), "true");
     if (current.get(RetentionSettings.INGEST_FLOOR) < target.get(RetentionSettings.RAW_FLOOR)) {
       String rawFloor = target.asMap().getOrDefault(RetentionSettings.RAW_FLOOR.key(), "");
       return new Step.Publish(
-          topology.withSettings(current.with(RetentionSettings.INGEST_FLOOR.key(), rawFloor)),
+          topology.withSettings(fenced.with(RetentionSettings.INGEST_FLOOR.key(), rawFloor)),
           "Rejecting events before " + rawFloor);
+    } else if (!fenced.equals(current)) {
+      return new Step.Publish(topology.withSettings(fenced), "Holding back new statements");
     }
     Step wait = Step.Wait.createUnlessFenced(observation, "reject events before the raw floor");
     if (wait != null) {
@@ -80,6 +93,15 @@ public final class RaiseRetentionFloors implements TopologyChange {
     if (firstObservation || !barrier.containsAll(savedBatches)) {
       return new Step.Wait("Waiting for every shard to hold the events saved so far");
     }
+    target = target.with(RetentionSettings.EXPIRY_IN_PROGRESS.key(), "false");
+    long previousFloorMs = current.get(RetentionSettings.RAW_FLOOR);
+    if (target.get(RetentionSettings.RAW_FLOOR) > previousFloorMs) {
+      LocalDate previousFloor =
+          LocalDate.ofInstant(Instant.ofEpochMilli(Math.max(0, previousFloorMs)), ZoneOffset.UTC);
+      target =
+          target.with(
+              RetentionSettings.UNTRIMMED_FROM.key(), isChecked ? previousFloor.toString() : "");
+    }
     return new Step.Publish(
         topology.withSettings(
             target.with(
@@ -87,8 +109,14 @@ public final class RaiseRetentionFloors implements TopologyChange {
         "Raising the retention floors");
   }
 
-  /** Returns settings under which sites accept the events from the raw floor on. */
+  /**
+   * Returns settings under which sites accept the events from the raw floor on, and statements
+   * proceed.
+   */
   public static Settings removeFence(Settings settings) {
+    if (settings.get(RetentionSettings.EXPIRY_IN_PROGRESS)) {
+      settings = settings.with(RetentionSettings.EXPIRY_IN_PROGRESS.key(), "false");
+    }
     return settings.get(RetentionSettings.INGEST_FLOOR) > settings.get(RetentionSettings.RAW_FLOOR)
         ? settings.with(
             RetentionSettings.INGEST_FLOOR.key(),
