@@ -3,6 +3,7 @@ package com.caravel.adrollup.billing;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.query.result.Timestamp;
 import java.io.IOException;
 import java.time.Duration;
@@ -87,6 +88,10 @@ public final class StatementIndex {
     return summary;
   }
 
+  PeriodTerms readTerms(String id) throws IOException, InterruptedException {
+    return store.readStatement(getSummary(id)).getTerms();
+  }
+
   /** Returns the chain that ends with lastId, which is empty for null. */
   StatementChain readChain(@Nullable String lastId) throws IOException, InterruptedException {
     if (storedOverlaps == null) {
@@ -97,20 +102,29 @@ public final class StatementIndex {
 
   private StatementChain readChain(@Nullable String lastId, StoredOverlaps overlaps)
       throws IOException, InterruptedException {
+    String lostId = findLostPredecessor(lastId);
+    if (lostId != null) {
+      throw createLostPredecessorError(lostId);
+    }
     List<Statement> statements = new ArrayList<>();
     List<Set<Long>> cededAdvertisers = new ArrayList<>();
     List<List<ForeignChanges>> foreignChanges = new ArrayList<>();
     for (String id = lastId; id != null; id = getSummary(id).period().previous()) {
       statements.add(store.readStatement(getSummary(id)));
-      cededAdvertisers.add(overlaps.cededAdvertisersById().getOrDefault(id, Set.of()));
-      foreignChanges.add(overlaps.foreignChangesById().getOrDefault(id, List.of()));
+      cededAdvertisers.add(overlaps.listCededAdvertisers(id));
+      foreignChanges.add(overlaps.listForeignChanges(id));
     }
     return new StatementChain(
         lastId, statements.reversed(), cededAdvertisers.reversed(), foreignChanges.reversed());
   }
 
-  /** Returns the chain that request continues. A replacement keeps the replaced one's previous. */
-  StatementChain readPrecedingChain(StatementRequest request)
+  /**
+   * Returns the chain that request continues. A replacement keeps the replaced one's previous.
+   *
+   * @throws ServiceException {@code data_expired} if a replacement needs events that settings
+   *     delete
+   */
+  StatementChain readPrecedingChain(StatementRequest request, Settings settings)
       throws IOException, InterruptedException {
     String previous = request.getPrevious();
     String replaces = request.getReplaces();
@@ -118,8 +132,13 @@ public final class StatementIndex {
       return readChain(previous);
     }
     StatementPeriod replaced = getSummary(replaces).period();
+    String lostId = findLostPredecessor(replaces);
+    if (lostId != null && previous == null) {
+      throw createLostPredecessorError(lostId);
+    }
     if (!Objects.equals(replaced.advertiser(), request.getAdvertiser())
         || (previous != null
+            && lostId == null
             && replaced.previous() != null
             && !previous.equals(replaced.previous()))) {
       throw ServiceException.invalidRequest(
@@ -128,8 +147,9 @@ public final class StatementIndex {
               .formatted(
                   replaced.advertiser(), replaced.previous(), request.getAdvertiser(), previous));
     }
-    return readChain(
-        previous == null ? replaced.previous() : previous, readStoredOverlaps(replaces));
+    StoredOverlaps overlaps = readStoredOverlaps(replaces);
+    readStoredOverlaps(null).checkReplacement(replaces, overlaps, settings);
+    return readChain(previous == null ? replaced.previous() : previous, overlaps);
   }
 
   /** Returns the statements that are not replaced and that a request for period may repeat. */
@@ -157,6 +177,7 @@ public final class StatementIndex {
     List<StatementSummary> chainEnds =
         streamCurrent()
             .filter(summary -> !continuedIds.contains(summary.id()))
+            .filter(summary -> findLostPredecessor(summary.id()) == null)
             .filter(summary -> advertiser == null || summary.period().coversAdvertiser(advertiser))
             .sorted(Comparator.comparingLong(summary -> -summary.period().to().epochMs()))
             .toList();
@@ -265,7 +286,9 @@ public final class StatementIndex {
           || summary.id().equals(period.replaces())) {
         continue;
       }
-      if (other.previous() != null && other.previous().equals(period.replaces())) {
+      if (other.previous() != null
+          && other.previous().equals(period.replaces())
+          && findLostPredecessor(period.replaces()) == null) {
         throw createConflict(
             "replaces=%s is not the last statement of its chain: id=%s follows it"
                 .formatted(period.replaces(), summary.id()));
@@ -373,8 +396,7 @@ public final class StatementIndex {
       throws IOException, InterruptedException {
     return streamCurrent().allMatch(summary -> summary.period().advertiser() != null)
         ? StoredOverlaps.NONE
-        : StoredOverlaps.readOverlaps(
-            store, summariesById.values(), readOwnership(null), replacedId);
+        : StoredOverlaps.readOverlaps(store, summariesById, readOwnership(null), replacedId);
   }
 
   /** Returns true only if the periods cannot overlap, whatever their advertisers' bounds are. */
@@ -390,6 +412,23 @@ public final class StatementIndex {
 
   private Stream<StatementSummary> streamCurrent() {
     return summariesById.values().stream().filter(summary -> summary.replacedBy() == null);
+  }
+
+  /** Returns the id of the statement before id in its chain that a takeover has lost, or null. */
+  private @Nullable String findLostPredecessor(@Nullable String id) {
+    StatementSummary summary = summariesById.get(id);
+    String previous = null;
+    while (summary != null) {
+      previous = summary.period().previous();
+      summary = summariesById.get(previous);
+    }
+    return previous;
+  }
+
+  private static ServiceException createLostPredecessorError(String lostId) {
+    return createConflict(
+        "The chain's statement with id=%s is lost. Create it again. If its id then differs, replace its successor, with the new id as previous."
+            .formatted(lostId));
   }
 
   private void checkNotReplaced(String field, @Nullable String id) {

@@ -173,8 +173,8 @@ final class InMemoryBilling implements TotalsSource {
   private String addStatement(StatementRequest request, boolean excludesOtherChains)
       throws IOException, InterruptedException {
     StatementIndex index = createIndex();
-    StatementChain chain = index.readPrecedingChain(request);
-    PeriodTerms requested = request.resolveTerms(catalog, chain);
+    StatementChain chain = index.readPrecedingChain(request, settings);
+    PeriodTerms requested = request.selectCurrencies(request.resolveTerms(catalog, chain), index);
     PeriodTerms terms = requested;
     PeriodTerms available = requested;
     if (excludesOtherChains) {
