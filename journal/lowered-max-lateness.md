@@ -9,6 +9,6 @@
 **Fix.** The version that lowers the value also records the previous one. Once every site group has it, a second version records that time, plus 10 minutes for clocks. Earlier watermarks
 use the previous value, in `closed_before` and for expiry. If a site is unreachable, the command says that it must be repeated.
 
-**Cost.** A lower value closes periods 10 minutes later. Only one previous value is kept, so a replica that lags across two lowerings that its shard has passed uses the later one.
+**Cost.** A lower value closes periods 10 minutes later. [lateness-outside-the-fence.md](lateness-outside-the-fence.md) has the cases that this fix missed.
 
 **Tests.** `LatenessFenceTest`; `CompletenessTest.loweredMaxLatenessDoesNotApplyToEarlierWatermarks`.

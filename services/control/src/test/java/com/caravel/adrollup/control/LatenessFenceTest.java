@@ -20,6 +20,7 @@ class LatenessFenceTest {
   private static final long HOUR_MS = 3_600_000;
 
   private final Map<String, ClusterObservation.SiteNode> reachableNodes = new HashMap<>();
+  private final Map<String, ClusterObservation.ReplicaNode> replicas = new HashMap<>();
   private Topology topology = Simulation.createTopology(List.of("east"), 1, Settings.DEFAULTS);
 
   @Test
@@ -40,13 +41,55 @@ class LatenessFenceTest {
     assertThat(getLatenessHours(NOW_MS)).isEqualTo(72);
   }
 
+  @Test
+  void raisedValueReopensNoPeriod() {
+    setMaxLateness("60h");
+    setMaxLateness("72h");
+
+    assertThat(List.of(-1L, 0L, 5L, 24L, 100L))
+        .map(hours -> getAcceptedHours(NOW_MS + hours * HOUR_MS))
+        .containsExactly(48L, 48L, 53L, 72L, 72L);
+  }
+
+  @Test
+  void loweringThatClosedNoPeriodCanBeUndoneAtOnce() {
+    setMaxLateness("1h");
+    assertThat(getAcceptedHours(NOW_MS)).isEqualTo(1);
+    setMaxLateness("48h");
+    assertThat(getAcceptedHours(NOW_MS)).isEqualTo(48);
+  }
+
+  @Test
+  void restoredWatermarkFromBeforeTwoLoweringsUsesTheFirstValue() {
+    topology =
+        topology.withSettings(
+            topology
+                .settings()
+                .with("max_lateness", "24h")
+                .with(LatenessSettings.PREVIOUS.key(), "48h")
+                .with(LatenessSettings.LOWERED_AT.key(), Long.toString(NOW_MS - HOUR_MS)));
+    replicas.put(
+        "central-1",
+        new ClusterObservation.ReplicaNode(
+            true, Coverage.EMPTY, Coverage.EMPTY, Map.of("east", NOW_MS), null));
+    setMaxLateness("12h");
+    assertThat(getLatenessHours(NOW_MS - 2 * HOUR_MS)).isEqualTo(48);
+
+    setMaxLateness("48h");
+    assertThat(getAcceptedHours(NOW_MS)).isEqualTo(24);
+  }
+
+  private long getAcceptedHours(long timeMs) {
+    return LatenessSettings.getAcceptedLatenessMs(topology.settings(), timeMs) / HOUR_MS;
+  }
+
   private long getLatenessHours(long watermarkMs) {
     return LatenessSettings.getMaxLatenessMs(topology.settings(), watermarkMs) / HOUR_MS;
   }
 
   private void setMaxLateness(String value) {
     var observation =
-        new ClusterObservation(topology, NOW_MS, reachableNodes, Map.of(), Map.of(), Map.of());
+        new ClusterObservation(topology, NOW_MS, reachableNodes, replicas, Map.of(), Map.of());
     Step step =
         new UpdateSettings(settings -> settings.with("max_lateness", value)).planStep(observation);
     if (LatenessFence.amendStep(observation, step) instanceof Step.Publish publish) {

@@ -8,8 +8,8 @@ import com.caravel.adrollup.cli.connection.OperatorConnections;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.control.TopologyRules;
 import com.caravel.adrollup.model.Json;
-import com.caravel.adrollup.model.settings.BackupUrlHistory;
 import com.caravel.adrollup.model.settings.ManagedSettings;
+import com.caravel.adrollup.model.settings.SettingChanges;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
@@ -86,7 +86,9 @@ public final class TakeOverCommand implements Callable<Integer> {
     Topology current = directory.readTopology();
     var storage =
         new ClusterStorage(
-            current.withSettings(BackupUrlHistory.applyChanges(current.settings(), settings)));
+            current.withSettings(
+                SettingChanges.applyChanges(
+                    current.settings(), settings, System.currentTimeMillis())));
     List<String> lostNodes = findLostNodes(storage, answeringNodes);
     Provisioner provisioner = Provisioner.create(directory, certificateDirectory);
     List<NodeSpec> replacements = createReplacements(current, lostNodes, provisioner);

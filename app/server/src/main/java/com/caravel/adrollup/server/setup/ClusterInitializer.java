@@ -1,8 +1,8 @@
 package com.caravel.adrollup.server.setup;
 
-import com.caravel.adrollup.model.settings.BackupUrlHistory;
 import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.settings.ManagedSettings;
+import com.caravel.adrollup.model.settings.SettingChanges;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
@@ -109,12 +109,13 @@ public final class ClusterInitializer {
   public Topology updateSettings(Map<String, String> changes) throws IOException {
     ManagedSettings.checkAbsent(changes.keySet());
     Topology current = directory.readTopology();
-    Settings settings = BackupUrlHistory.applyChanges(current.settings(), changes);
-    if (settings.equals(current.settings())) {
+    if (current.settings().withAll(changes).equals(current.settings())) {
       return current;
     }
     // The current settings can have keys of an earlier release.
     new Settings(changes).validate(Features.getAllSettings());
+    Settings settings =
+        SettingChanges.applyChanges(current.settings(), changes, System.currentTimeMillis());
     Topology next = directory.signTopology(current.withSettings(settings));
     directory.writeTopology(next);
     return next;

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.server.setup;
 
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.LatenessSettings;
 import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.settings.ManagedSettings;
 import com.caravel.adrollup.model.topology.NodeRole;
@@ -54,9 +55,10 @@ public final class DrillLayout {
         nodes,
         original.groups(),
         original.shards(),
-        original
-            .settings()
-            .withAll(settings)
+        LatenessSettings.recordChange(
+                original.settings(),
+                original.settings().withAll(settings),
+                System.currentTimeMillis())
             .with(LineageSettings.DRILL_SOURCE.key(), original.getStorageClusterId())
             .with(CommonSettings.BACKUP_URL.key(), ""),
         original.dataLosses(),

@@ -3,13 +3,13 @@ package com.caravel.adrollup.model.settings;
 import java.time.Duration;
 import java.util.List;
 
-/** Records until when sites may have accepted events under a higher {@code max_lateness}. */
+/** Records the changes of {@code max_lateness}, so that none of them changes a closed period. */
 public final class LatenessSettings {
   public static final Setting<Duration> PREVIOUS =
       Setting.ofDuration(
           "max_lateness_previous",
           "0s",
-          "Value of max_lateness before it was lowered. Set automatically.");
+          "Highest value of max_lateness before it was lowered. Set automatically.");
 
   public static final Setting<Long> LOWERED_AT =
       Setting.ofLong(
@@ -17,7 +17,19 @@ public final class LatenessSettings {
           0,
           "Watermark, in epoch milliseconds, from which a lowered max_lateness closes periods; 0 until every site has it. Set automatically.");
 
-  public static final List<Setting<?>> ALL = List.of(PREVIOUS, LOWERED_AT);
+  public static final Setting<Long> CHANGED_AT =
+      Setting.ofLong(
+          "max_lateness_changed_at",
+          0,
+          "Time of the last change of max_lateness, in epoch milliseconds. Set automatically.");
+
+  public static final Setting<Duration> AT_CHANGE =
+      Setting.ofDuration(
+          "max_lateness_at_change",
+          "0s",
+          "Lateness by which periods were closed at the last change of max_lateness. Set automatically.");
+
+  public static final List<Setting<?>> ALL = List.of(PREVIOUS, LOWERED_AT, CHANGED_AT, AT_CHANGE);
 
   private LatenessSettings() {}
 
@@ -28,5 +40,35 @@ public final class LatenessSettings {
     return loweredAtMs > 0 && watermarkMs >= loweredAtMs
         ? currentMs
         : Math.max(currentMs, settings.getMillis(PREVIOUS));
+  }
+
+  /** Returns the max_lateness that sites apply at timeMs. A raised one reopens no period. */
+  public static long getAcceptedLatenessMs(Settings settings, long timeMs) {
+    return limitToOpenPeriods(settings, settings.getMillis(CommonSettings.MAX_LATENESS), timeMs);
+  }
+
+  /** Returns next, which replaces current at nowMs, with a record of a changed max_lateness. */
+  public static Settings recordChange(Settings current, Settings next, long nowMs) {
+    long currentMs = current.getMillis(CommonSettings.MAX_LATENESS);
+    long nextMs = next.getMillis(CommonSettings.MAX_LATENESS);
+    if (nextMs == currentMs) {
+      return next;
+    }
+    long closingMs = limitToOpenPeriods(current, getMaxLatenessMs(current, nowMs), nowMs);
+    Settings recorded =
+        next.with(CHANGED_AT.key(), Long.toString(nowMs)).with(AT_CHANGE.key(), closingMs + "ms");
+    // A lagging or restored replica can have a watermark from before any earlier lowering.
+    return nextMs > currentMs
+        ? recorded
+        : recorded
+            .with(PREVIOUS.key(), getMaxLatenessMs(current, 0) + "ms")
+            .with(LOWERED_AT.key(), "0");
+  }
+
+  private static long limitToOpenPeriods(Settings settings, long latenessMs, long timeMs) {
+    long changedAtMs = settings.get(CHANGED_AT);
+    return changedAtMs == 0
+        ? latenessMs
+        : Math.min(latenessMs, settings.getMillis(AT_CHANGE) + Math.max(0, timeMs - changedAtMs));
   }
 }

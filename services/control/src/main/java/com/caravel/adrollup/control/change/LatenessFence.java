@@ -5,7 +5,7 @@ import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.LatenessSettings;
 import com.caravel.adrollup.model.settings.Settings;
 
-/** Keeps a lowered max_lateness from closing periods for which a site still accepts events. */
+/** Keeps a change of max_lateness from admitting events to a period that reports have closed. */
 public final class LatenessFence {
   private LatenessFence() {}
 
@@ -21,16 +21,15 @@ public final class LatenessFence {
   private static Step recordPreviousValue(ClusterObservation observation, Step.Publish step) {
     Settings current = observation.topology().settings();
     Settings next = step.successor().settings();
-    if (next.getMillis(CommonSettings.MAX_LATENESS)
-        >= current.getMillis(CommonSettings.MAX_LATENESS)) {
-      return step;
-    }
-    long previousMs =
-        LatenessSettings.getMaxLatenessMs(current, observation.getOldestWatermarkMs());
-    Settings amended =
-        next.with(LatenessSettings.PREVIOUS.key(), previousMs + "ms")
-            .with(LatenessSettings.LOWERED_AT.key(), "0");
+    Settings amended = LatenessSettings.recordChange(current, next, getLatestTimeMs(observation));
     return new Step.Publish(observation.topology().withSettings(amended), step.description());
+  }
+
+  /** The observing node's clock may be slow. */
+  private static long getLatestTimeMs(ClusterObservation observation) {
+    return observation.replicas().values().stream()
+        .flatMap(replica -> replica.watermarksMs().values().stream())
+        .reduce(observation.wallTimeMs(), Math::max);
   }
 
   private static Step recordTimeOfLowering(ClusterObservation observation, Step.Done step) {
@@ -46,7 +45,7 @@ public final class LatenessFence {
               + " while every site is reachable");
     }
     // Watermarks come from the sites' clocks, which may be ahead of this one.
-    long loweredAtMs = observation.wallTimeMs() + CommonSettings.CLOCK_TOLERANCE.toMillis();
+    long loweredAtMs = getLatestTimeMs(observation) + CommonSettings.CLOCK_TOLERANCE.toMillis();
     return new Step.Publish(
         observation
             .topology()

@@ -1,0 +1,67 @@
+package com.caravel.adrollup.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.cli.Main;
+import com.caravel.adrollup.cli.topology.BackupRequests;
+import com.caravel.adrollup.cli.topology.TakeOverCommand;
+import com.caravel.adrollup.model.settings.LatenessSettings;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.node.Node;
+import com.caravel.adrollup.server.setup.ClusterInitializer;
+import com.caravel.adrollup.server.setup.DrillLayout;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that change max_lateness without the central nodes. */
+class LatenessChangeTest {
+  private static final Map<String, String> LOWERING = Map.of("max_lateness", "24h");
+
+  @TempDir private Path root;
+  @TempDir private Path storage;
+
+  @Test
+  void takeoverClosesNoPeriodEarly() throws Exception {
+    Settings settings = new Settings(Map.of("backup_url", storage.toString()));
+    try (EmbeddedCluster cluster = new EmbeddedCluster(root, List.of("east"), settings)) {
+      BackupRequests.createBackup(cluster.directory, cluster.directory.readTopology().getShard(0));
+      List<Node> centralNodes =
+          cluster.nodes.stream()
+              .filter(node -> node.getContext().getRole() == NodeRole.CENTRAL)
+              .toList();
+      centralNodes.forEach(Node::close);
+      cluster.nodes.removeAll(centralNodes);
+
+      assertThat(
+              Main.createCommandLine(new TakeOverCommand())
+                  .execute("--yes", "--set=max_lateness=24h", "--data-dir", root.toString()))
+          .isZero();
+
+      assertPreviousValueClosesPeriods(cluster.directory.readTopology());
+    }
+  }
+
+  @Test
+  void drillAndStoppedClusterCloseNoPeriodEarly() throws Exception {
+    EmbeddedCluster cluster = new EmbeddedCluster(root, List.of("east"), Settings.DEFAULTS);
+    cluster.close();
+    Topology original = cluster.directory.readTopology();
+
+    assertPreviousValueClosesPeriods(
+        DrillLayout.createTopology(original, "drill", original.getCentralNodes(), LOWERING));
+    assertPreviousValueClosesPeriods(
+        new ClusterInitializer(cluster.directory, null).updateSettings(LOWERING));
+  }
+
+  private static void assertPreviousValueClosesPeriods(Topology topology) {
+    assertThat(topology.settings().asMap()).containsAllEntriesOf(LOWERING);
+    assertThat(LatenessSettings.getMaxLatenessMs(topology.settings(), System.currentTimeMillis()))
+        .isEqualTo(Duration.ofHours(48).toMillis());
+  }
+}
