@@ -10,10 +10,9 @@ Before it lowers the bound it asks all central nodes, and any clock that agrees 
 
 **Cost.** Three small requests a minute for each site node. After the correction of fast clocks, the bound falls only once two central nodes answer.
 
-**Open.** Two cases remain. Both have only tolerated faults, and neither is shown to be unfixable.
+**Open.** Two cases remain, both with only tolerated faults.
 
-- The clocks of the site and of every reachable central node go back together. Each node then has exactly the inputs of a correction of fast clocks, after which the same events are valid.
-  Refusing them in both runs, until an operator lowers the bound, would be safe. So accepting them is a choice of availability.
+- All clocks [go back together](all-clocks-set-back.md) by over `max_lateness`.
 - At level 1, a node is down while the period closes, and returns during a link cut with its peers' clocks as slow as its own. It has the inputs of an immediate restart, after which it must take writes.
   Only a peer could tell it, and at level 1 that may run 0.1.0, which stores no bound. Peers of a later release could; that was not built.
 

@@ -17,8 +17,7 @@ Independent tests defeated the first version by emptying two disks in turn durin
 | Never lower the bound | After the correction of clocks that were days ahead, the site would refuse everything for days. |
 | Lower it only if it would refuse everything | Built first. An independent test of the core, run by a model, corrected clocks that had been 24 h fast: valid late events were refused. With a node down, all events were. |
 
-**Cost.** One small write a minute. The bound falls when a mirror and all three nodes agree on an earlier time, or two nodes if it would refuse everything.
-So while a node is down, events within a corrected error of the lateness limit get 503, and a stopped node's bound lasts 3 minutes.
+**Cost.** One small write a minute. A stopped node's bound lasts 3 minutes. [all-clocks-set-back.md](all-clocks-set-back.md) later chose the second and the last option after all.
 
 [slow-mirror-changes-closed-period.md](slow-mirror-changes-closed-period.md) has the cases that this fix missed.
 

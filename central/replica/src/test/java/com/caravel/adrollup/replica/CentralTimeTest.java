@@ -76,14 +76,25 @@ class CentralTimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Clocks that all go back look like the correction of fast ones",
-      withExceptions = AssertionError.class)
   void slowClocksOnAllNodesChangeNoClosedPeriod() {
     ReplicationFixture fixture = createFixture(FeatureLevel.LATEST);
     long watermarkMs = fixture.getWatermarkMs("central-1");
     setClocksBack(fixture, fixture.siteNodes, 1);
     setClocksBack(fixture, fixture.centralNodes, 1);
+    fixture.simulation.runFor(30_000);
+
+    assertOnlyOpenPeriodsAdmitted(fixture, watermarkMs);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A bound that refuses current events is lowered, as after fast clocks",
+      withExceptions = AssertionError.class)
+  void clocksThatAreAllSlowByOverMaxLatenessChangeNoClosedPeriod() {
+    ReplicationFixture fixture = createFixture(FeatureLevel.LATEST);
+    long watermarkMs = fixture.getWatermarkMs("central-1");
+    setClocksBack(fixture, fixture.siteNodes, 72);
+    setClocksBack(fixture, fixture.centralNodes, 72);
     fixture.simulation.runFor(30_000);
 
     assertOnlyOpenPeriodsAdmitted(fixture, watermarkMs);

@@ -107,15 +107,33 @@ class ClosedPeriodTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {24, 1_000})
+  @ValueSource(longs = {49, 1_000})
   void admitsEventsAfterTheCorrectionOfAllClocks(long offsetHours) {
+    advanceAndCorrectAllClocks(offsetHours);
+
+    checkEventTime(simulation.getTimeMs() - MAX_LATENESS_MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 24, 48})
+  void periodsThatFastClocksClosedStayClosedIfCurrentEventsAreAdmitted(long offsetHours) {
+    advanceAndCorrectAllClocks(offsetHours);
+
+    long nowMs = simulation.getTimeMs();
+    long limitMs = nowMs + offsetHours * HOUR_MS - MAX_LATENESS_MS;
+    long startMs = fixture.getLog(writer).getOpenPeriodStartMs(nowMs);
+    assertThat(startMs).isBetween(limitMs - 2 * CommonSettings.CLOCK_TOLERANCE.toMillis(), limitMs);
+    checkEventTime(nowMs);
+    checkEventTime(startMs);
+    assertThatThrownBy(() -> checkEventTime(startMs - 1)).isInstanceOf(ServiceException.class);
+  }
+
+  private void advanceAndCorrectAllClocks(long offsetHours) {
     for (long offsetMs : List.of(offsetHours * HOUR_MS, 0L)) {
       setClockOffsets(fixture.siteNodes, offsetMs);
       setClockOffsets(fixture.centralNodes, offsetMs);
       simulation.runFor(20_000);
     }
-
-    checkEventTime(simulation.getTimeMs() - MAX_LATENESS_MS);
   }
 
   private void assertOnlyOpenPeriodsAdmitted() {

@@ -3,6 +3,7 @@ package com.caravel.adrollup.ingest;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.FeatureLevel;
+import com.caravel.adrollup.model.settings.LatenessSettings;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import java.time.Duration;
@@ -37,10 +38,8 @@ public record EventRules(
   public static EventRules create(Settings settings, boolean hasBackfillScope, long nowMs) {
     return new EventRules(
             nowMs,
-            settings
-                .get(CommonSettings.MAX_LATENESS)
-                .plus(CommonSettings.CLOCK_TOLERANCE)
-                .toMillis(),
+            LatenessSettings.getAcceptedLatenessMs(settings, nowMs)
+                + CommonSettings.CLOCK_TOLERANCE.toMillis(),
             hasBackfillScope,
             0,
             RetentionSettings.getRejectedAdvertisers(settings),
@@ -53,10 +52,10 @@ public record EventRules(
         nowMs, maxLatenessMs, hasBackfillScope, floorMs, purgedAdvertisers, canSaveReasons);
   }
 
-  EventRules withCurrentTime(long newNowMs) {
+  EventRules withCurrentTime(long newNowMs, long openPeriodStartMs) {
     return new EventRules(
         newNowMs,
-        maxLatenessMs,
+        Math.min(maxLatenessMs, newNowMs - openPeriodStartMs),
         hasBackfillScope,
         retentionFloorMs,
         purgedAdvertisers,

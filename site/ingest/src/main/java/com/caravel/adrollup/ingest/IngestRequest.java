@@ -42,10 +42,17 @@ public record IngestRequest(
         settings.get(IngestSettings.MAX_REQUEST_SIZE));
   }
 
-  /** Returns this request, with the times of its events checked against nowMs. */
-  public IngestRequest withCurrentTime(long nowMs) {
+  /**
+   * Returns this request, with the times of its events checked against nowMs and openPeriodStartMs.
+   */
+  public IngestRequest withCurrentTime(long nowMs, long openPeriodStartMs) {
     return new IngestRequest(
-        format, charset, encoding, options, rules.withCurrentTime(nowMs), maxBodyBytes);
+        format,
+        charset,
+        encoding,
+        options,
+        rules.withCurrentTime(nowMs, openPeriodStartMs),
+        maxBodyBytes);
   }
 
   private static Charset parseCharset(String contentType) {

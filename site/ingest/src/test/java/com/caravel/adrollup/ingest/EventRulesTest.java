@@ -23,4 +23,19 @@ class EventRulesTest {
         .isEqualTo("advertiser_purged");
     assertThat(EventRules.create(cancelled, true, nowMs).findError(1, event)).isNull();
   }
+
+  @Test
+  void rejectsOnlyTheLiveEventsOfAClosedPeriod() {
+    long nowMs = Instant.parse("2026-03-01T00:00:00Z").toEpochMilli();
+    long timeMs = nowMs - 60_000;
+    Event event = Event.builder("a", timeMs, EventType.CLICK, 7).build();
+    EventRules live = EventRules.create(Settings.DEFAULTS, false, nowMs);
+    EventRules backfill = EventRules.create(Settings.DEFAULTS, true, nowMs);
+
+    assertThat(live.withCurrentTime(nowMs, timeMs + 1).findError(1, event))
+        .extracting(LineError::code)
+        .isEqualTo("event_too_late");
+    assertThat(live.withCurrentTime(nowMs, timeMs).findError(1, event)).isNull();
+    assertThat(backfill.withCurrentTime(nowMs, timeMs + 1).findError(1, event)).isNull();
+  }
 }

@@ -120,6 +120,14 @@ public final class SiteLog {
   }
 
   /**
+   * Returns the time before which live events are too late for the watermark, or 0. Thread-safe.
+   */
+  public long getOpenPeriodStartMs(long wallTimeMs) {
+    LogNode started = node;
+    return started == null ? 0 : started.getWatermarkBound().getOpenPeriodStartMs(wallTimeMs);
+  }
+
+  /**
    * Throws a retryable {@link ServiceException} if a live event with the time minEventTimeMs may be
    * in a closed period. Call it after {@link #checkWritable}, and just before the append.
    * Thread-safe.

@@ -2,6 +2,7 @@ package com.caravel.adrollup.log;
 
 import com.caravel.adrollup.log.ClockReading.Agreement;
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.LatenessSettings;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.Futures;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * An upper bound of the group's watermark, which keeps live events out of closed periods however
  * slow the clocks are. A checkpoint needs two nodes, so this node or either peer took part in the
- * latest one. Event loop only, except for {@link #checkPeriodOpen}.
+ * latest one. Event loop only, unless a method says otherwise.
  */
 final class WatermarkBound {
   private static final Logger LOGGER = LoggerFactory.getLogger(WatermarkBound.class);
@@ -92,13 +93,13 @@ final class WatermarkBound {
 
   /** Returns whether {@link #correctBound} can lower the bound. */
   boolean isAheadOfGroupClocks() {
-    return isFromFastClocks(ownBoundMs - environment.clock().getWallTimeMs());
+    return isFromFastClocks(environment.clock().getWallTimeMs());
   }
 
   /** Lowers a bound that is ahead of the group's clocks and of the latest central clock. */
   void correctBound(long maxCentralTimeMs) {
     long latestMs = Math.max(maxCentralTimeMs, environment.clock().getWallTimeMs());
-    if (isFromFastClocks(ownBoundMs - latestMs)) {
+    if (isFromFastClocks(latestMs)) {
       setOwnBound(latestMs);
     }
   }
@@ -148,13 +149,28 @@ final class WatermarkBound {
       throw LogErrors.createNoQuorum(
           environment.nodeName(), List.of("none has answered for %dms".formatted(MAX_PEER_AGE_MS)));
     }
-    long boundMs = Math.max(ownBoundMs, environment.clock().getWallTimeMs());
+    long boundMs = computeGroupBoundMs(peerBounds, environment.clock().getWallTimeMs());
+    if (minEventTimeMs < computeMinEventTimeMs(boundMs)) {
+      throw LogErrors.createPeriodClosed(environment, minEventTimeMs, boundMs);
+    }
+  }
+
+  /**
+   * Returns the event time before which {@link #checkPeriodOpen} fails for every retry. Returns 0
+   * if that is after wallTimeMs, because such a bound can be lowered. Thread-safe.
+   */
+  long getOpenPeriodStartMs(long wallTimeMs) {
+    long boundMs = computeGroupBoundMs(listPeerBoundsWithin(MAX_PEER_AGE_MS), wallTimeMs);
+    long startMs = computeMinEventTimeMs(boundMs);
+    return startMs > wallTimeMs ? 0 : startMs;
+  }
+
+  private long computeGroupBoundMs(List<PeerBound> peerBounds, long wallTimeMs) {
+    long boundMs = Math.max(ownBoundMs, wallTimeMs);
     for (PeerBound peer : peerBounds) {
       boundMs = Math.max(boundMs, peer.boundMs());
     }
-    if (minEventTimeMs < boundMs - getLatenessLimitMs()) {
-      throw LogErrors.createPeriodClosed(environment, minEventTimeMs, boundMs);
-    }
+    return boundMs;
   }
 
   private CompletableFuture<Void> requestPeerBounds() {
@@ -183,16 +199,15 @@ final class WatermarkBound {
   }
 
   /**
-   * Returns whether a bound that is leadMs ahead of this node's and the central clocks stems from
-   * fast clocks. Both peers must agree with this node, or one if the bound would refuse all events.
+   * Returns whether the own bound refuses even events of nowMs, and a peer confirms this node's
+   * clock. A lower bound stays, because slow clocks look like corrected ones.
    */
-  private boolean isFromFastClocks(long leadMs) {
-    if (leadMs <= MAX_REQUEST_DELAY_MS) {
+  private boolean isFromFastClocks(long nowMs) {
+    if (computeMinEventTimeMs(ownBoundMs) <= nowMs) {
       return false;
     }
     Agreement agreement = clock.readClock().agreement();
-    return agreement == Agreement.UNANIMOUS
-        || (agreement == Agreement.CONFIRMED && leadMs > getLatenessLimitMs());
+    return agreement == Agreement.UNANIMOUS || agreement == Agreement.CONFIRMED;
   }
 
   private List<PeerBound> listPeerBoundsWithin(long ageMs) {
@@ -202,9 +217,10 @@ final class WatermarkBound {
         .toList();
   }
 
-  private long getLatenessLimitMs() {
-    return environment.settings().getMillis(CommonSettings.MAX_LATENESS)
-        + CommonSettings.CLOCK_TOLERANCE.toMillis()
-        + MAX_REQUEST_DELAY_MS;
+  private long computeMinEventTimeMs(long boundMs) {
+    return boundMs
+        - LatenessSettings.getAcceptedLatenessMs(environment.settings(), boundMs)
+        - CommonSettings.CLOCK_TOLERANCE.toMillis()
+        - MAX_REQUEST_DELAY_MS;
   }
 }

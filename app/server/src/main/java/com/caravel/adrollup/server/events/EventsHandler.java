@@ -94,12 +94,16 @@ final class EventsHandler implements SmallRequestHandler {
               receivedBytes.add(body.length);
               ClockReading time = log.readClock();
               return combiner.saveRequest(
-                  request.withCurrentTime(time.wallTimeMs()),
+                  applyTimeLimits(request, time),
                   body,
                   result -> approveResult(exchange, result, time, initialSettings));
             })
         .whenComplete((_, _) -> combiner.releaseMemory(bodyBytes))
         .thenApply(saved -> _ -> sendResult(exchange, saved, initialSettings));
+  }
+
+  private IngestRequest applyTimeLimits(IngestRequest request, ClockReading time) {
+    return request.withCurrentTime(time.wallTimeMs(), log.getOpenPeriodStartMs(time.wallTimeMs()));
   }
 
   /** Throws if the events of result must not be saved, and notes a backfill for the audit log. */
@@ -217,7 +221,7 @@ final class EventsHandler implements SmallRequestHandler {
                       () -> {
                         permit.leaveQueue();
                         return IngestParser.parse(
-                            body.openStream(), request.withCurrentTime(time.wallTimeMs()));
+                            body.openStream(), applyTimeLimits(request, time));
                       }));
       approveResult(exchange, result, time, initialSettings);
       return result;
