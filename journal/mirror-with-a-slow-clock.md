@@ -10,10 +10,9 @@
 The minimum stays, because it protects against fast clocks.
 The slow node's own replica still has no current watermark, so a coordinator no longer repeats a slow call on a replica that is over `max_lag` behind.
 
-**Open.** If both other replicas miss a probe, the stale replica answers, with `partial`. On a saturated machine, 5 of the first 12 requests after a start
-were `partial`, probably for this reason. No fix was built: waiting longer would delay the failover from dead replicas.
-`CoordinatorTest.shortPauseOfTheCurrentReplicasCausesNoPartialAnswer` is an expected failure.
+The stale replica still answered if both others missed a probe, or had not answered their first one. A coordinator now waits for them for up to 2 s, or a quarter of the query's timeout.
 
 **Cost.** While a whole site is fast, or all candidates are slow, three nodes poll that site instead of one.
+If no responsive replica is current, as during a cut, queries can wait during the first 2 s of another replica's silence.
 
-**Tests.** `MirroringTest.replicasLeaveAMirrorWhileItsClockIsSlow`, `CoordinatorTest.slowCallIsNotRepeatedOnAStaleReplica`.
+**Tests.** `MirroringTest.replicasLeaveAMirrorWhileItsClockIsSlow`, `CoordinatorTest.slowCallIsNotRepeatedOnAStaleReplica` and `shortPauseOfTheCurrentReplicasCausesNoPartialAnswer`.

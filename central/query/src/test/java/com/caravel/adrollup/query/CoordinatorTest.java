@@ -25,7 +25,8 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CoordinatorTest {
   /** A replica of the second shard, so that it calls the first shard's replicas remotely. */
@@ -108,9 +109,6 @@ class CoordinatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A replica that misses a probe loses to a stale one",
-      withExceptions = AssertionError.class)
   void shortPauseOfTheCurrentReplicasCausesNoPartialAnswer() {
     cluster.getNode("central-1").lagMsByGroup.put("west", 3_600_000L);
     assertThat(runSmallQuery().getNodeName()).isNotEqualTo("central-1");
@@ -122,6 +120,41 @@ class CoordinatorTest {
 
     assertThat(simulation.await(answer).completeness().status())
         .isEqualTo(Completeness.Status.COMPLETE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void queryThatStartsDuringAShortPauseGetsNoPartialAnswer(boolean hasProbedBefore) {
+    cluster.getNode("central-1").lagMsByGroup.put("west", 3_600_000L);
+    if (hasProbedBefore) {
+      runSmallQuery();
+    }
+    List<String> currentNodes = List.of("central-2", "central-3");
+    currentNodes.forEach(name -> simulation.getMachine(name).setPaused(true));
+    var _ = cluster.runQuery(COORDINATOR, ADVERTISER, 2);
+    simulation.runFor(400);
+    var answer = cluster.runQuery(COORDINATOR, ADVERTISER, 2);
+    simulation.runFor(400);
+    currentNodes.forEach(name -> simulation.getMachine(name).setPaused(false));
+
+    assertThat(simulation.await(answer).completeness().status())
+        .isEqualTo(Completeness.Status.COMPLETE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staleReplicaAnswersDuringALongPauseOfItsPeers(boolean hasProbedBefore) {
+    cluster.getNode("central-1").lagMsByGroup.put("west", 3_600_000L);
+    if (hasProbedBefore) {
+      runSmallQuery();
+    }
+    List.of("central-2", "central-3").forEach(name -> simulation.getMachine(name).setPaused(true));
+
+    assertThat(runSmallQuery().elapsedMs()).isLessThan(2_500);
+    for (int second = 0; second < 10; second++) {
+      assertThat(runSmallQuery().elapsedMs()).isLessThan(150);
+      simulation.runFor(1_000);
+    }
   }
 
   @Test

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.model.error.ErrorCategory;
-import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.query.admission.AdmissionErrors;
 import com.caravel.adrollup.query.admission.SessionOptions;
@@ -37,6 +36,7 @@ final class HedgedCall<R> {
   private final CompletableFuture<Winner<R>> winner;
   private final List<Shard> shards;
   private final Striping striping;
+  private final long maxPauseMs;
   private final List<ReplicaSession> attempts = new ArrayList<>();
   private final Map<String, Throwable> failuresByNode = new TreeMap<>();
   private Timer timer = () -> {};
@@ -55,6 +55,7 @@ final class HedgedCall<R> {
     this.candidates = new ArrayDeque<>(candidates);
     this.sessionFactory = node -> manager.createReplicaSession(node, shards, stripe, options);
     striping = options.striping();
+    maxPauseMs = ReplicaSelector.getMaxPauseMs(options);
     this.call = call;
     this.winner = winner;
   }
@@ -126,10 +127,15 @@ final class HedgedCall<R> {
       return;
     }
     scheduleHedgeCheck();
-    if (attempts.stream().allMatch(HedgedCall::isUnresponsive)
+    boolean isStale =
+        attempts.stream()
+            .map(ReplicaSession::getNode)
+            .anyMatch(candidates.element()::isSupersededBy);
+    if (attempts.stream()
+            .allMatch(attempt -> isUnresponsive(attempt) && !shouldDeferHedge(attempt.getNode()))
         || (attempts.size() == 1
             && isSlow(attempts.getFirst())
-            && !isStale(candidates.element(), attempts.getFirst().getNode())
+            && !isStale
             && manager.getSelector().tryAcquireHedge())) {
       manager.countHedge();
       startAttempt();
@@ -145,10 +151,11 @@ final class HedgedCall<R> {
     return !attempt.isLarge() && attempt.getRunningTimeMs() > SMALL_TASK_DELAY_MS;
   }
 
-  /** Returns whether candidate is so far behind current that its answer would be partial. */
-  private boolean isStale(NodeMonitor candidate, NodeMonitor current) {
-    return candidate.computeLagMs(current)
-        > manager.getEnvironment().settings().getMillis(CommonSettings.MAX_LAG);
+  /**
+   * Returns whether the pause of node is short, and the next candidate's answer would be partial.
+   */
+  private boolean shouldDeferHedge(NodeMonitor node) {
+    return node.getSilenceMs() < maxPauseMs && candidates.element().isSupersededBy(node);
   }
 
   private void stopAttempts() {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.query.session;
 
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.query.admission.FlowKeys;
 import com.caravel.adrollup.query.session.ShardProtocol.ProbeRequest;
 import com.caravel.adrollup.query.session.ShardProtocol.ProbeResponse;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeMonitor {
   static final long PROBE_INTERVAL_MS = 25;
+
+  /** The longest wait for a silent replica whose peers would give a partial answer. */
+  static final long MAX_PAUSE_MS = 2_000;
 
   private static final long MAX_PROBE_INTERVAL_MS = 200;
   private static final long PROBE_TIMEOUT_MS = 4_000;
@@ -49,6 +53,7 @@ final class NodeMonitor {
   private long failureTimeMs = NEVER_MS;
   private double smoothedRoundTripMs;
   private boolean timerScheduled;
+  private boolean lastProbeFailed;
 
   NodeMonitor(NodeEnvironment environment, String name, LongConsumer busyFlowListener) {
     this.busyFlowListener = busyFlowListener;
@@ -106,6 +111,39 @@ final class NodeMonitor {
     return watermarkMsByGroup != null
         && !isUnresponsive()
         && getAgeMs(failureTimeMs) > FAILURE_PENALTY_MS;
+  }
+
+  /** Returns whether the node is healthy, or was until at most {@link #MAX_PAUSE_MS} ago. */
+  boolean isHealthyOrBrieflySilent() {
+    return watermarkMsByGroup != null
+        && getSilenceMs() < MAX_PAUSE_MS
+        && getAgeMs(failureTimeMs) > FAILURE_PENALTY_MS;
+  }
+
+  /** Returns whether the node's state is unknown or obsolete, and a probe may soon replace it. */
+  boolean isAwaitingState() {
+    return !lastProbe.isDone()
+        && !lastProbeFailed
+        && getSilenceMs() < MAX_PAUSE_MS
+        && probeSentMs - stateReceivedMs > MAX_STATE_AGE_MS;
+  }
+
+  /** Returns whether the node has reported a watermark within max_lag for every site group. */
+  boolean hasCurrentWatermarks() {
+    Map<String, Long> watermarksMs = watermarkMsByGroup;
+    long oldestMs = environment.clock().getWallTimeMs() - getMaxLagMs();
+    return watermarksMs != null
+        && environment.topology().getReportedGroups().stream()
+            .allMatch(group -> watermarksMs.getOrDefault(group.name(), 0L) >= oldestMs);
+  }
+
+  /** Returns whether this node is over max_lag behind {@code peer}, which may answer soon. */
+  boolean isSupersededBy(NodeMonitor peer) {
+    return peer.isHealthyOrBrieflySilent() && computeLagMs(peer) > getMaxLagMs();
+  }
+
+  private long getMaxLagMs() {
+    return environment.settings().getMillis(CommonSettings.MAX_LAG);
   }
 
   /** Returns the most by which a watermark of this node is behind that of {@code peer}. */
@@ -179,6 +217,7 @@ final class NodeMonitor {
 
   private void recordResponse(ProbeResponse response, List<ReplicaSession> probedSessions) {
     watermarkMsByGroup = response.watermarkMsByGroup();
+    lastProbeFailed = false;
     loadMs = response.loadMs();
     stateReceivedMs = environment.clock().getMonotonicMs();
     responseReceivedMs = stateReceivedMs;
@@ -194,6 +233,7 @@ final class NodeMonitor {
 
   private void recordProbeFailure(Throwable failure, List<ReplicaSession> probedSessions) {
     watermarkMsByGroup = null;
+    lastProbeFailed = true;
     if (getAgeMs(stateReceivedMs) >= PROBE_TIMEOUT_MS) {
       probedSessions.forEach(session -> session.close(failure));
     }

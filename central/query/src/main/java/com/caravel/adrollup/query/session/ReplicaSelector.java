@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Orders a shard's replicas for a query: healthy before unhealthy, fresh before stale, and idle
- * before busy. Among equals an advertiser that is not busy always gets the same one, so that each
- * replica caches a third of the advertisers. Confined to the event loop.
+ * before busy. A briefly silent replica precedes one that is over max_lag behind it. Among equals
+ * an advertiser that is not busy always gets the same one, so that each replica caches a third of
+ * the advertisers. Confined to the event loop.
  */
 final class ReplicaSelector {
   private static final long MAX_LAG_MS = 1_500;
@@ -33,10 +34,12 @@ final class ReplicaSelector {
 
   private static final double MAX_HEDGE_BURST = 10;
 
-  private record Candidate(NodeMonitor node, boolean unhealthy, long lagMs, long extraLoadMs) {}
+  private record Candidate(
+      NodeMonitor node, boolean preferred, boolean unhealthy, long lagMs, long extraLoadMs) {}
 
   private static final Comparator<Candidate> PREFERENCE_ORDER =
-      Comparator.comparing(Candidate::unhealthy)
+      Comparator.comparing(Candidate::preferred, Comparator.reverseOrder())
+          .thenComparing(Candidate::unhealthy)
           .thenComparingLong(candidate -> Math.max(candidate.lagMs(), MAX_LAG_MS))
           .thenComparingLong(candidate -> Math.max(candidate.extraLoadMs(), MAX_EXTRA_LOAD_MS));
 
@@ -85,16 +88,40 @@ final class ReplicaSelector {
     if (!refreshed.isDone()) {
       environment.loop().schedule(REFRESH_WAIT_MS, () -> refreshed.complete(null));
     }
-    return refreshed.handle(
-        (_, _) ->
+    long deadlineMs = environment.clock().getMonotonicMs() + getMaxPauseMs(options);
+    CompletableFuture<@Nullable Void> known = new CompletableFuture<>();
+    var _ = refreshed.whenComplete((_, _) -> waitForStates(replicas, deadlineMs, known));
+    return known.thenApply(
+        _ ->
             describeReplicas(replicas, advertiser).stream()
                 .sorted(PREFERENCE_ORDER)
                 .map(Candidate::node)
                 .toList());
   }
 
+  /** Returns how long the ranking, or the first call, may wait to avoid a stale replica. */
+  static long getMaxPauseMs(SessionOptions options) {
+    return Math.min(NodeMonitor.MAX_PAUSE_MS, options.timeoutMs() / 4);
+  }
+
+  /** Completes {@code known} once a replica is current, or no probe can soon show that one is. */
+  private void waitForStates(
+      List<NodeMonitor> replicas, long deadlineMs, CompletableFuture<@Nullable Void> known) {
+    if (replicas.stream().noneMatch(NodeMonitor::isAwaitingState)
+        || replicas.stream()
+            .anyMatch(replica -> replica.isHealthy() && replica.hasCurrentWatermarks())
+        || environment.clock().getMonotonicMs() >= deadlineMs) {
+      known.complete(null);
+    } else {
+      environment
+          .loop()
+          .schedule(REFRESH_WAIT_MS, () -> waitForStates(replicas, deadlineMs, known));
+    }
+  }
+
   /**
-   * Works like {@link #rankReplicas}, but starts with a stripe's {@code owner} if it is healthy.
+   * Works like {@link #rankReplicas}, but starts with a stripe's {@code owner} if it is healthy and
+   * not stale.
    */
   CompletableFuture<List<NodeMonitor>> rankStripeReplicas(
       Shard shard, SessionOptions options, int rotation, String owner) {
@@ -104,7 +131,10 @@ final class ReplicaSelector {
                 replicas.stream()
                     .sorted(
                         Comparator.comparing(
-                            replica -> !(replica.getName().equals(owner) && replica.isHealthy())))
+                            replica ->
+                                !(replica.getName().equals(owner)
+                                    && replica.isHealthy()
+                                    && replicas.stream().noneMatch(replica::isSupersededBy))))
                     .toList());
   }
 
@@ -152,6 +182,8 @@ final class ReplicaSelector {
       candidates.add(
           new Candidate(
               replica,
+              replica.isHealthyOrBrieflySilent()
+                  && replicas.stream().noneMatch(replica::isSupersededBy),
               !replica.isHealthy(),
               lagMs,
               replica.estimateLoadMs(advertiser) - minLoadMs));
