@@ -12,10 +12,16 @@ It reports them as measured, so a peer whose fast clock has been corrected refus
 
 **Cost.** The file is rewritten at each maintenance run while a watermark advances inside a range.
 
-## Open: a reboot
+## After a reboot
 
-The watermark is still discarded if all machines of the shard reboot after the step. Answers are then refused or `partial`, never wrong.
-Keeping confirmations across a reboot would keep the false watermark of a fast replica that is corrected while it is off, although a peer saw the correction.
-A replica could instead retract its range once its clock agrees with the checkpoint clock again. Peers merge ranges by union, so that needs a new protocol step, which has not been built.
+A reboot invalidates confirmations, so it still discarded the watermark. Keeping them would keep the false watermark of a fast replica that is corrected while it is off.
 
-**Test.** `WatermarkAgeTest.shardRestartAfterOneSlowClockKeepsTheWatermark`. `shardRebootAfterOneSlowClockKeepsTheWatermark` is expected to fail.
+**Fix.** A replica's own finding is now only a *suspected* correction, which it sends with the reading that its former clock would have now. A peer makes the range permanent
+only if that reading is ahead of its own clock too. The replica retracts the finding when its clock returns. At a reboot it keeps only the times that the step had put in the future.
+
+**Cost.** One more field in `clock-corrections` and in the poll response. A replica of 0.2.0 learns a range only once it is permanent.
+
+**Open.** The watermark is still discarded if two clocks of the shard are slow at once, or if one goes back to before the watermark and stays there until the reboot. Answers are then refused or `partial`, never wrong.
+Each replica has the same inputs as when all clocks were fast, these were corrected first, and the others during the reboot. There the watermark is false, so no rule is right for both.
+
+**Test.** `WatermarkAgeTest`. `shardRebootWhileOneClockIsBeforeTheWatermarkKeepsIt` is expected to fail.

@@ -1,11 +1,16 @@
-# Open: slow clocks hide `partial` while a rebooted shard replays a backlog
+# Slow clocks hid `partial` while a rebooted shard replayed a backlog
 
 **Found by** an independent test of the core, run by a model.
 
 **Symptom.** A shard rebooted with clocks that were slow by its downtime. For some seconds, answers were `current` without events that had been acknowledged a minute earlier.
 
-**Suspected cause.** The arrival of a checkpoint of known age marks the whole group as measured. Answers then state the stored watermark, whose age is still unknown, until that checkpoint is folded.
+**Cause.** The arrival of a checkpoint of known age marked the whole group as measured, although answers still stated the stored watermark. A replica also sent
+that checkpoint's clock with its stored watermark, so its peers took the watermark itself for a measured checkpoint.
 
-**Failed attempt.** Treating a watermark's age as known only if it is no earlier than the first measured checkpoint removed the symptom neither in the simulator nor on real processes. The reason is unknown.
+**Fix.** A watermark's age is known, in answers and to peers, only once a measured checkpoint is folded.
 
-**Test.** `WatermarkAgeTest.slowClocksDoNotHideABacklogAfterAReboot` is expected to fail.
+**Failed attempt.** Requiring a watermark no earlier than the first measured checkpoint, which did not address the second cause.
+
+**Cost.** A restarted shard answers `partial` until it has folded the backlog up to its first checkpoint.
+
+**Test.** `WatermarkAgeTest.slowClocksDoNotHideABacklogAfterAReboot`.

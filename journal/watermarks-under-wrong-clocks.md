@@ -18,6 +18,6 @@ The file `clock-corrections` has version 2.
 Take two runs in which a site is cut off, the shard loses power, and it returns at 12:00. In the first, all clocks are an hour fast, the cut is at 10:00, and they are corrected during the outage. In the second
 they are right, and the cut is at 11:00. Until the outage every clock reading and message is the same, so the disks are. A reboot resets the monotonic clock, and the site is unreachable, so all later inputs are the same too.
 The shard must therefore treat the stored watermark of 11:00 alike in both. The second run has only tolerated faults, and dropping the watermark there would refuse the statements and `require_closed` reports of every closed period
-for as long as the cut lasts. The first run has more than the one tolerated fast clock. So one of the two must suffer; dropping the watermark would be safe, and keeping it is a choice of availability.
+for as long as the cut lasts. The first run has more than the one tolerated fast clock. The manual promises those statements in the second run, and excludes the first. So no fix exists within the promises: `WatermarkAgeTest.shardRebootAfterOneSlowClockKeepsTheWatermark` would fail.
 
 **Test.** `WatermarkAgeTest`. `KnownLimitsTest.shardThatWasPoweredOffDuringTheCorrectionOfFastClocksDiscardsItsWatermark` is expected to fail.

@@ -1,7 +1,9 @@
 package com.caravel.adrollup.replica;
 
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.transport.BootTime;
+import com.caravel.adrollup.transport.Clock;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -21,7 +23,10 @@ import org.slf4j.LoggerFactory;
 /**
  * The ranges of wall time by which the clocks of this replica and its peers have been set back. A
  * stored watermark in such a range may come from a clock that was ahead. Replicas store and
- * exchange the ranges, so one that was stopped during a correction learns of it. Event loop only.
+ * exchange the ranges, so one that was stopped during a correction learns of it.
+ *
+ * <p>A range is permanent only once a second replica's clock agrees with the {@link
+ * SuspectedCorrection}, so one slow clock discards no watermark of its peers. Event loop only.
  */
 final class ClockCorrections {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClockCorrections.class);
@@ -29,24 +34,45 @@ final class ClockCorrections {
   private static final int MAX_RANGE_COUNT = 32;
   private static final long BOOT_TIME_TOLERANCE_MS = 1_000;
 
-  /** The file's contents. Version 1 has only ranges. */
+  /**
+   * The file's contents. Version 1 has only ranges. The clocks of suspected are read at the boot.
+   */
   record State(
       List<TimeRange> ranges,
       @Nullable BootTime bootTime,
-      @Nullable Map<String, Long> confirmedWatermarksMs) {
-    static final State EMPTY = new State(List.of(), null, null);
+      @Nullable Map<String, Long> confirmedWatermarksMs,
+      @Nullable List<SuspectedCorrection> suspected) {
+    static final State EMPTY = new State(List.of(), null, null, null);
   }
 
   private final StateFileWriter<State> writer;
+  private final Clock clock;
   private List<TimeRange> ranges;
   private @Nullable BootTime bootTime;
   private Map<String, Long> confirmedWatermarksMs;
+  // Their clocks are read at monotonic time 0.
+  private final List<SuspectedCorrection> suspected = new ArrayList<>();
 
   ClockCorrections(NodeEnvironment environment, State stored) {
     writer = new StateFileWriter<>(environment, FILE);
     ranges = List.copyOf(stored.ranges());
     bootTime = stored.bootTime();
     confirmedWatermarksMs = Objects.requireNonNullElse(stored.confirmedWatermarksMs(), Map.of());
+    clock = environment.clock();
+    restoreSuspected(Objects.requireNonNullElse(stored.suspected(), List.of()));
+  }
+
+  private void restoreSuspected(List<SuspectedCorrection> stored) {
+    BootTime current = clock.getBootTime();
+    if (bootTime != null && current != null && bootTime.bootId().equals(current.bootId())) {
+      suspected.addAll(SuspectedCorrection.advanceClocks(stored, -getBootMonotonicMs()));
+    } else {
+      addRanges(
+          stored.stream()
+              .filter(SuspectedCorrection::survivesReboot)
+              .map(SuspectedCorrection::range)
+              .toList());
+    }
   }
 
   /** Blocks. */
@@ -90,7 +116,7 @@ final class ClockCorrections {
     if (!matchesBootTime(current) || !watermarksMs.equals(confirmedWatermarksMs)) {
       bootTime = current;
       confirmedWatermarksMs = watermarksMs;
-      writer.writeValue(new State(ranges, bootTime, confirmedWatermarksMs));
+      writeState();
     }
   }
 
@@ -127,8 +153,81 @@ final class ClockCorrections {
       return false;
     }
     ranges = List.copyOf(merged);
-    writer.writeValue(new State(ranges, bootTime, confirmedWatermarksMs));
+    writeState();
     return true;
+  }
+
+  /** Records a finding of this replica, whose former clock is read now. */
+  void addSuspected(SuspectedCorrection added) {
+    boolean isKnown =
+        readSuspected().stream()
+            .anyMatch(
+                known ->
+                    containsRange(known.range(), added.range())
+                        && known.survivesReboot() == added.survivesReboot()
+                        && !CommonSettings.isInFuture(
+                            added.formerClockMs(), known.formerClockMs()));
+    if (!isKnown && !isPermanent(added)) {
+      suspected.add(added.advanceClock(-clock.getMonotonicMs()));
+      writeState();
+    }
+  }
+
+  /** Returns this replica's findings, with their former clocks read now. */
+  List<SuspectedCorrection> readSuspected() {
+    return SuspectedCorrection.advanceClocks(suspected, clock.getMonotonicMs());
+  }
+
+  List<TimeRange> listSuspectedRanges() {
+    return suspected.stream().map(SuspectedCorrection::range).toList();
+  }
+
+  /** Passes to {@link #addRanges} those findings of a peer with which the wall clock agrees. */
+  boolean confirmSuspected(List<SuspectedCorrection> peerCorrections) {
+    return addRanges(
+        peerCorrections.stream()
+            .filter(this::isFormerClockAhead)
+            .map(SuspectedCorrection::range)
+            .toList());
+  }
+
+  /** Removes the findings that are permanent, or whose former clock the wall clock has reached. */
+  void removeResolvedSuspected() {
+    long monotonicMs = clock.getMonotonicMs();
+    if (suspected.removeIf(
+        correction ->
+            isPermanent(correction) || !isFormerClockAhead(correction.advanceClock(monotonicMs)))) {
+      writeState();
+    }
+  }
+
+  private boolean isFormerClockAhead(SuspectedCorrection correction) {
+    return CommonSettings.isInFuture(correction.formerClockMs(), clock.getWallTimeMs());
+  }
+
+  private boolean isPermanent(SuspectedCorrection correction) {
+    return ranges.stream().anyMatch(range -> containsRange(range, correction.range()));
+  }
+
+  private void writeState() {
+    writer.writeValue(
+        new State(
+            ranges,
+            bootTime,
+            confirmedWatermarksMs,
+            SuspectedCorrection.advanceClocks(suspected, getBootMonotonicMs())));
+  }
+
+  /** Returns the monotonic time of the machine's boot, or 0 if it is unknown. */
+  private long getBootMonotonicMs() {
+    BootTime current = clock.getBootTime();
+    return current == null
+        ? 0
+        : clock.getMonotonicMs() - (clock.getWallTimeMs() - current.wallTimeMs());
+  }
+
+  private static boolean containsRange(TimeRange outer, TimeRange inner) {
+    return outer.fromMs() <= inner.fromMs() && inner.toMs() <= outer.toMs();
   }
 
   private static TimeRange mergeRanges(TimeRange earlier, TimeRange later) {

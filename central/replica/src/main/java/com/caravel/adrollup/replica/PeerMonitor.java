@@ -27,7 +27,8 @@ final class PeerMonitor {
       List<TimeRange> clockCorrections,
       boolean corrupt,
       List<Long> damagedDays,
-      Map<String, Long> checkpointClocksMs) {}
+      Map<String, Long> checkpointClocksMs,
+      List<SuspectedCorrection> suspectedCorrections) {}
 
   private final ReplicaContext context;
   private final WatermarkTracker watermarks;
@@ -98,7 +99,8 @@ final class PeerMonitor {
                   response.clockCorrections(),
                   message.body().corrupt(),
                   message.body().damagedDays(),
-                  message.body().checkpointClocksMs()));
+                  message.body().checkpointClocksMs(),
+                  message.body().suspectedCorrections()));
         });
   }
 

@@ -168,7 +168,8 @@ final class ReplicaNode {
         describeState(request),
         context.isCorrupt(),
         context.store().listDamagedDays().stream().map(DamagedDay::dayStartMs).toList(),
-        watermarks.readMeasuredClocksMs());
+        watermarks.readMeasuredClocksMs(),
+        watermarks.readSuspectedCorrections());
   }
 
   private StateResponse describeState(StateRequest request) {

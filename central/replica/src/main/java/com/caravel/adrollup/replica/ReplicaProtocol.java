@@ -112,9 +112,11 @@ public final class ReplicaProtocol {
       StateResponse state,
       boolean corrupt,
       List<Long> damagedDays,
-      Map<String, Long> checkpointClocksMs) {
+      Map<String, Long> checkpointClocksMs,
+      List<SuspectedCorrection> suspectedCorrections) {
     PollResponse {
-      // Release 0.2.0 does not send checkpointClocksMs.
+      // Release 0.2.0 sends neither of these.
+      suspectedCorrections = Objects.requireNonNullElse(suspectedCorrections, List.of());
       checkpointClocksMs = Objects.requireNonNullElse(checkpointClocksMs, Map.of());
     }
   }

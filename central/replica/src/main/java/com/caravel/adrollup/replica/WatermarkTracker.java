@@ -6,6 +6,7 @@ import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.transport.BootTime;
 import com.caravel.adrollup.transport.Clock;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ final class WatermarkTracker {
   private final ReplicaContext context;
   private final ClockCorrections corrections;
   private final CheckpointClocks checkpointClocks;
+  private final MeasuredWatermarks measuredWatermarks = new MeasuredWatermarks();
   // The watermarks from checkpoints that arrived after the boot and after the last clock
   // correction.
   private final Map<String, Long> confirmedMsByGroup = new HashMap<>();
@@ -41,6 +43,7 @@ final class WatermarkTracker {
     Clock clock = context.environment().clock();
     checkpointClocks = new CheckpointClocks(clock);
     confirmedMsByGroup.putAll(corrections.getConfirmedWatermarksMs(clock.getBootTime()));
+    confirmedMsByGroup.forEach(measuredWatermarks::addWatermark);
     long previousClockMs = lastWallTimeMs + corrections.computeBackwardStepMs(clock.getBootTime());
     context
         .store()
@@ -68,6 +71,12 @@ final class WatermarkTracker {
     if (CommonSettings.isInFuture(clockMs, wallTimeMs) || checkpoint.timeMs() < watermarkMs) {
       return;
     }
+    if (checkpointClockMs != null) {
+      measuredWatermarks.addCheckpoint(group, checkpoint);
+    } else if (ClockCorrections.containsTime(
+        corrections.listSuspectedRanges(), checkpoint.timeMs())) {
+      return;
+    }
     checkpointClocks.recordCheckpoint(
         group, checkpoint.timeMs(), clockMs, checkpointClockMs != null);
     if (checkpoint.timeMs() > watermarkMs) {
@@ -83,23 +92,32 @@ final class WatermarkTracker {
    */
   long limitWatermarkMs(String group, long watermarkMs) {
     long wallTimeMs = getWallTimeMs();
-    if (checkpointClocks.isMeasured(group) || CommonSettings.isInFuture(watermarkMs, wallTimeMs)) {
+    if (isAgeKnown(group, watermarkMs) || CommonSettings.isInFuture(watermarkMs, wallTimeMs)) {
       return watermarkMs;
     }
     long maxLagMs = context.environment().settings().getMillis(CommonSettings.MAX_LAG);
     return Math.min(watermarkMs, wallTimeMs - maxLagMs - 1);
   }
 
-  /** Returns the checkpoint clocks of the groups whose newest checkpoint has a known age. */
+  private boolean isAgeKnown(String group, long watermarkMs) {
+    return checkpointClocks.isMeasured(group) && measuredWatermarks.isMeasured(group, watermarkMs);
+  }
+
+  /** Returns the checkpoint clocks of the groups whose watermark has a known age. */
   Map<String, Long> readMeasuredClocksMs() {
+    Map<String, Long> watermarksMs = context.store().getWatermarksMs();
     Map<String, Long> clocksMs = checkpointClocks.readClocksMs();
-    clocksMs.keySet().removeIf(group -> !checkpointClocks.isMeasured(group));
+    clocksMs
+        .keySet()
+        .removeIf(group -> !isAgeKnown(group, watermarksMs.getOrDefault(group, Long.MIN_VALUE)));
     return clocksMs;
   }
 
   /** Takes over the clock corrections of a peer, and its watermarks as checkpoints. */
   void addPeerState(PeerMonitor.State peer) {
-    if (corrections.addRanges(peer.clockCorrections())) {
+    boolean hasNewRange = corrections.addRanges(peer.clockCorrections());
+    hasNewRange |= corrections.confirmSuspected(peer.suspectedCorrections());
+    if (hasNewRange) {
       lastDiscard = context.store().discardWatermarks(createDiscardCondition());
     }
     peer.watermarksMs()
@@ -129,15 +147,20 @@ final class WatermarkTracker {
     return corrections.getRanges();
   }
 
+  List<SuspectedCorrection> readSuspectedCorrections() {
+    return corrections.readSuspected();
+  }
+
   /** Forgets the checkpoints and watermarks that were made while the clocks were ahead. */
   void discardFutureTimes() {
     BootTime bootTime = context.environment().clock().getBootTime();
+    corrections.removeResolvedSuspected();
     detectCorrection();
     checkpointClocks.readClocksMs().forEach(this::detectFastCheckpointClock);
     // The next process reports these as measured, so that a peer with a corrected clock refuses
     // them.
     Map<String, Long> measuredMsByGroup = new HashMap<>(confirmedMsByGroup);
-    measuredMsByGroup.keySet().removeIf(group -> !checkpointClocks.isMeasured(group));
+    measuredMsByGroup.entrySet().removeIf(entry -> !isAgeKnown(entry.getKey(), entry.getValue()));
     corrections.recordBootState(bootTime, measuredMsByGroup);
     pendingByGroup.values().forEach(pending -> pending.removeFutureCheckpoints(getWallTimeMs()));
     if (lastDiscard.isDone()) {
@@ -160,6 +183,7 @@ final class WatermarkTracker {
       return;
     }
     Coverage settled = context.getSettledCoverage();
+    measuredWatermarks.recordCoverage(settled);
     Map<String, Long> watermarksMs = new TreeMap<>();
     groups.forEach(
         (group, pending) -> {
@@ -204,20 +228,24 @@ final class WatermarkTracker {
             context.store().getWatermarksMs().getOrDefault(group, Long.MIN_VALUE),
             confirmedMsByGroup.getOrDefault(group, Long.MIN_VALUE));
     checkpointClocks.removeGroup(group);
+    measuredWatermarks.removeGroup(group);
     pendingByGroup.remove(group);
     confirmedMsByGroup.remove(group);
     if (watermarkMs != Long.MIN_VALUE) {
-      addCorrectionRange(watermarkMs - (clockMs - wallTimeMs), watermarkMs);
+      TimeRange range = createCorrectionRange(watermarkMs - (clockMs - wallTimeMs), watermarkMs);
+      corrections.addSuspected(new SuspectedCorrection(range, clockMs, false));
     }
   }
 
-  private void addCorrectionRange(long correctTimeMs, long wrongTimeMs) {
-    corrections.addRanges(
-        List.of(new TimeRange(correctTimeMs, wrongTimeMs + CORRECTION_MARGIN_MS)));
+  private static TimeRange createCorrectionRange(long correctTimeMs, long wrongTimeMs) {
+    return new TimeRange(correctTimeMs, wrongTimeMs + CORRECTION_MARGIN_MS);
   }
 
   private void recordCorrection(long correctTimeMs, long wrongTimeMs) {
-    addCorrectionRange(correctTimeMs, wrongTimeMs);
+    long formerClockMs = getWallTimeMs() + (wrongTimeMs - correctTimeMs);
+    corrections.addSuspected(
+        new SuspectedCorrection(
+            createCorrectionRange(correctTimeMs, wrongTimeMs), formerClockMs, true));
     confirmedMsByGroup.clear();
     pendingByGroup.values().forEach(pending -> pending.removeFutureCheckpoints(correctTimeMs));
   }
@@ -225,7 +253,8 @@ final class WatermarkTracker {
   /** Returns a thread-safe condition on a group's name and its watermark. */
   private BiPredicate<String, Long> createDiscardCondition() {
     long wallTimeMs = getWallTimeMs();
-    List<TimeRange> ranges = corrections.getRanges();
+    List<TimeRange> ranges = new ArrayList<>(corrections.getRanges());
+    ranges.addAll(corrections.listSuspectedRanges());
     Map<String, Long> confirmedMs = Map.copyOf(confirmedMsByGroup);
     return (group, timeMs) ->
         CommonSettings.isInFuture(timeMs, wallTimeMs)

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -122,9 +123,6 @@ class WatermarkAgeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A reboot invalidates the confirmation of a watermark inside a correction range",
-      withExceptions = AssertionError.class)
   void shardRebootAfterOneSlowClockKeepsTheWatermark() {
     long watermarkMs = cutLinkAndReadWatermarkMs();
     stepOneClockBack();
@@ -182,9 +180,6 @@ class WatermarkAgeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Slow clocks make a watermark look recent while a backlog is replayed",
-      withExceptions = AssertionError.class)
   void slowClocksDoNotHideABacklogAfterAReboot() {
     fixture.writeFor(5_000);
     simulation.runFor(3_000);
@@ -204,6 +199,67 @@ class WatermarkAgeTest {
           .isGreaterThan(MAX_LAG_MS);
       simulation.runFor(1_000);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10000, false", "3600000, true"})
+  void shardRebootKeepsAWatermarkThatOnlyOneClockContradicted(long stepMs, boolean isReverted) {
+    long watermarkMs = cutLinkAndReadWatermarkMs();
+    setClockOffsets(List.of("central-1"), -stepMs);
+    simulation.runFor(4_000);
+    setClockOffsets(List.of("central-1"), isReverted ? 0 : -stepMs);
+    simulation.runFor(4_000);
+
+    fixture.centralNodes.forEach(nodeName -> simulation.getMachine(nodeName).cutPower());
+    setClockOffsets(fixture.centralNodes, 0);
+
+    assertWatermarkAfterStart(watermarkMs);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The inputs equal those of storedConfirmationDoesNotSurviveAClockCorrection",
+      withExceptions = AssertionError.class)
+  void shardRebootWhileOneClockIsBeforeTheWatermarkKeepsIt() {
+    shardRebootKeepsAWatermarkThatOnlyOneClockContradicted(HOUR_MS, false);
+  }
+
+  @Test
+  void replicaThatBootsWithASlowClockDiscardsNoWatermarkOfItsPeers() {
+    long watermarkMs = cutLinkAndReadWatermarkMs();
+    fixture.centralNodes.forEach(nodeName -> simulation.getMachine(nodeName).cutPower());
+    setClockOffsets(List.of("central-1"), -HOUR_MS);
+    fixture.startNode("central-1");
+    simulation.runFor(5_000);
+
+    List<String> peers = List.of("central-2", "central-3");
+    for (String nodeName : peers) {
+      fixture.startNode(nodeName);
+      simulation.runFor(5_000);
+    }
+
+    assertThat(peers).map(this::readStatedWatermarkMs).containsOnly(watermarkMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebootedReplicasLearnOfACorrectionFromOnePeer(boolean peerRestarts) {
+    long cutTimeMs = cutLinkUnderFastClocks();
+    simulation.skipTime(2 * HOUR_MS);
+    List<String> rebootedNodes = List.of("central-2", "central-3");
+    rebootedNodes.forEach(nodeName -> simulation.getMachine(nodeName).cutPower());
+    simulation.runFor(5_000);
+    setClockOffsets(fixture.centralNodes, 0);
+    simulation.runFor(5_000);
+    if (peerRestarts) {
+      fixture.startNode("central-1");
+      simulation.runFor(5_000);
+    }
+
+    rebootedNodes.forEach(fixture::startNode);
+    simulation.runFor(10_000);
+
+    assertNoWatermarkAfter(cutTimeMs);
   }
 
   private long cutLinkAndReadWatermarkMs() {
