@@ -62,6 +62,6 @@ class LatenessChangeTest {
   private static void assertPreviousValueClosesPeriods(Topology topology) {
     assertThat(topology.settings().asMap()).containsAllEntriesOf(LOWERING);
     assertThat(LatenessSettings.getMaxLatenessMs(topology.settings(), System.currentTimeMillis()))
-        .isEqualTo(Duration.ofHours(48).toMillis());
+        .isEqualTo(Duration.ofDays(2).toMillis());
   }
 }
