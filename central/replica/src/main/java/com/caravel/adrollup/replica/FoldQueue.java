@@ -9,6 +9,8 @@ import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.OffsetRange;
 import com.caravel.adrollup.model.error.UnsupportedFormatException;
+import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.store.DamagedDay;
 import com.caravel.adrollup.store.archive.Archive;
@@ -17,6 +19,8 @@ import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -272,9 +277,34 @@ final class FoldQueue {
   }
 
   private CompletableFuture<List<EventBatch>> decodeBatches(Task task) {
-    return context
-        .getLoop()
-        .offload(WorkerPool.FOLD, () -> task.batches().stream().map(BatchCodec::decode).toList());
+    Settings settings = context.environment().settings();
+    return context.getLoop().offload(WorkerPool.FOLD, () -> decodeBatches(task, settings));
+  }
+
+  /**
+   * Keeps rows before the raw floor only in the batches of the retention barrier. A peer that
+   * already holds the barrier drops the others.
+   */
+  private static List<EventBatch> decodeBatches(Task task, Settings settings) {
+    long floorMs = settings.get(RetentionSettings.RAW_FLOOR);
+    List<EventBatch> batches = new ArrayList<>();
+    long offset = task.run().range().start();
+    for (ByteBuffer encoded : task.batches()) {
+      EventBatch batch = BatchCodec.decode(encoded);
+      long[] timesMs = batch.getEventTimesMs();
+      if (floorMs != RetentionSettings.NO_FLOOR
+          && Arrays.stream(timesMs).anyMatch(timeMs -> timeMs < floorMs)
+          && !settings.get(RetentionSettings.BARRIER).contains(task.run().stream(), offset)) {
+        int[] rows =
+            IntStream.range(0, batch.getRowCount())
+                .filter(row -> timesMs[row] >= floorMs)
+                .toArray();
+        batch = batch.selectRows(rows, rows.length);
+      }
+      batches.add(batch);
+      offset++;
+    }
+    return batches;
   }
 
   /**

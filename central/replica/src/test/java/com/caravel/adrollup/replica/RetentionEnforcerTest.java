@@ -119,7 +119,7 @@ class RetentionEnforcerTest {
     }
   }
 
-  private static long sumImpressions(StoreSnapshot snapshot, long toMs) {
+  static long sumImpressions(StoreSnapshot snapshot, long toMs) {
     long sum = 0;
     for (Scan scan :
         snapshot.planScans(
