@@ -4,6 +4,7 @@ import com.caravel.adrollup.transport.ObjectStorage.ListedObject;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -57,13 +58,17 @@ final class BackupPruner {
     // A manifest that failed its checksum may be intact at the next read, and need any chunk.
     if (readManifests.containsAll(manifests.values())) {
       unusedChunks.removeAll(lastSequenceByDigest.keySet());
+      List<BackupId> ids = repository.listBackups();
+      if (ids.isEmpty()) {
+        throw new IOException("The listing has no backup of any shard");
+      }
       // The children of a later split reuse the node names, and so the chunks, of a cancelled one.
-      for (BackupId id : repository.listBackups()) {
-        BackupManifest other =
-            id.shard() != shardId && id.getAuthor().equals(author)
-                ? repository.findIntactManifest(id)
-                : null;
-        if (other != null) {
+      for (BackupId id : ids) {
+        if (id.shard() != shardId && id.getAuthor().equals(author)) {
+          BackupManifest other = repository.findIntactManifest(id);
+          if (other == null) {
+            return;
+          }
           other.listChunkDigests().forEach(unusedChunks::remove);
         }
       }

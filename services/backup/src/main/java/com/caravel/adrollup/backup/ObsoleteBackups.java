@@ -28,8 +28,8 @@ public record ObsoleteBackups(
       return new ObsoleteBackups(storage, List.of(), previousUrls);
     }
     BackupRepository repository = storage.openBackups();
-    List<BackupId> ids =
-        repository.listBackups().stream().filter(id -> isObsolete(storage, id)).toList();
+    List<BackupId> listing = repository.listBackups();
+    List<BackupId> ids = listing.stream().filter(id -> isObsolete(storage, id)).toList();
     Coverage required = Coverage.EMPTY;
     for (BackupId id : ids) {
       BackupManifest manifest = repository.findIntactManifest(id);
@@ -40,6 +40,10 @@ public record ObsoleteBackups(
     }
     for (Shard shard : storage.topology().getActiveShards()) {
       checkSuccessor(storage, shard, required.difference(storage.topology().getLostCoverage()));
+    }
+    // The successors exist, so this listing was wrong, and required lacks the earlier batches.
+    if (listing.isEmpty()) {
+      throw new IOException("The first listing of backup_url had no backup; repeat the command");
     }
     return new ObsoleteBackups(storage, ids, previousUrls);
   }

@@ -114,6 +114,12 @@ class DocumentCopiesTest {
     new BackupPruner().deleteExpiredBackups(repository, id.shard(), id.getAuthor(), 1);
     assertThat(repository.listChunks(id.getAuthor()).keySet())
         .containsAll(first.listChunkDigests());
+
+    // A manifest that fails its checksum may be intact at the next read.
+    objects.putObject("manifests/" + first.id(), new byte[0]);
+    new BackupPruner().deleteExpiredBackups(repository, id.shard(), id.getAuthor(), 1);
+    assertThat(repository.listChunks(id.getAuthor()).keySet())
+        .containsAll(first.listChunkDigests());
   }
 
   /** Returns the kinds of the documents that a migration copies to an empty location. */

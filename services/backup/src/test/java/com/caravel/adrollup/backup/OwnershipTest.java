@@ -8,9 +8,12 @@ import com.caravel.adrollup.simulation.MemoryStorage;
 import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.archive.ArchiveRepository.Use;
+import com.caravel.adrollup.transport.ObjectStorage;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class OwnershipTest {
@@ -133,5 +136,28 @@ class OwnershipTest {
     contents.getObjects().keySet().removeIf(key -> key.startsWith("chunks/1."));
     assertThatThrownBy(() -> ObsoleteBackups.findBackups(successor))
         .hasMessageContaining("chunks/1.central-1");
+  }
+
+  @Test
+  void reclaimFailsIfOnlyItsFirstListingIsEmpty() throws Exception {
+    MemoryStorage contents = new MemoryStorage();
+    ClusterStorage original = OwnershipRun.createStorage(contents);
+    new ModelCluster(original, List.of()).writeBackup(5);
+    Topology topology = Takeover.startLineage(original, List.of(), 1);
+    new ModelCluster(new ClusterStorage(topology, _ -> contents), List.of()).writeBackup(4);
+    AtomicBoolean firstListing = new AtomicBoolean(true);
+    var faultyStorage =
+        (ObjectStorage)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ObjectStorage.class},
+                (_, method, arguments) ->
+                    arguments[0].equals("manifests") && firstListing.getAndSet(false)
+                        ? List.of()
+                        : method.invoke(contents, arguments));
+
+    assertThatThrownBy(
+            () -> ObsoleteBackups.findBackups(new ClusterStorage(topology, _ -> faultyStorage)))
+        .hasMessageContaining("first listing");
   }
 }
