@@ -1,5 +1,6 @@
 package com.caravel.adrollup.backup;
 
+import com.caravel.adrollup.backup.storage.ObjectStorages;
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -18,6 +19,7 @@ import com.caravel.adrollup.transport.Clock;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.ObjectStorage;
 import com.caravel.adrollup.transport.ObjectStorage.ListedObject;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -48,10 +50,13 @@ public final class BackupService implements AutoCloseable {
   private static final int MAX_BACKUPS_PER_INTERVAL = 12;
 
   private static final long CHANGE_POLL_INTERVAL_MS = 2_000;
+  private static final long WATERMARK_TIMEOUT_MS = 10_000;
+  private static final long WATERMARK_POLL_INTERVAL_MS = 100;
 
   private final NodeEnvironment environment;
   private final Replica replica;
   private final DocumentStore documents;
+  private final ObjectStorage.Factory storageFactory;
   private final Shard shard;
   private final CoverageReporter reporter;
   private final ChangeDemand demand;
@@ -86,11 +91,17 @@ public final class BackupService implements AutoCloseable {
   private long lastSequence;
 
   private @Nullable BackupId lastCleanupBackup;
+  private int lastCleanupRetainedCount;
 
   /** The creation time of the first backup after lastCleanupBackup, if there is one. */
   private long cleanupWatermarkMs = Long.MAX_VALUE;
 
-  public BackupService(NodeEnvironment environment, Replica replica, DocumentStore documents) {
+  public BackupService(
+      NodeEnvironment environment,
+      Replica replica,
+      DocumentStore documents,
+      ObjectStorage.Factory storageFactory) {
+    this.storageFactory = storageFactory;
     this.environment = environment;
     this.replica = replica;
     this.documents = documents;
@@ -170,7 +181,8 @@ public final class BackupService implements AutoCloseable {
     long request = requestCount.get();
     boolean requested = request > completedRequest;
     try {
-      ClusterStorage storage = new ClusterStorage(environment.topology()).withoutArchive();
+      ClusterStorage storage =
+          new ClusterStorage(environment.topology(), storageFactory).withoutArchive();
       if (storage.isSuperseded()) {
         new SupersededHeartbeat(storage)
             .writeToken(environment.nodeName(), environment.random().nextLong());
@@ -195,12 +207,15 @@ public final class BackupService implements AutoCloseable {
   private void updateBackups(ClusterStorage storage, BackupRepository repository, boolean requested)
       throws IOException, InterruptedException {
     var author = new BackupId.Author(storage.getLineage(), environment.nodeName());
+    if (environment.settings().get(BackupSettings.RETAINED_COUNT) < lastCleanupRetainedCount) {
+      pruneIfWatermarkAdvances(storage, author);
+    }
     if (requested
         || (replica.getStatus().ready()
             && (shouldStart(storage, author)
                 || isUrgent(storage, repository, author)
                 || hasNewStatement()))) {
-      writeBackup(storage, repository, author);
+      writeBackupOrPrune(storage, repository, author);
     }
     BackupManifest manifest = newest;
     if (manifest == null) {
@@ -220,14 +235,64 @@ public final class BackupService implements AutoCloseable {
     }
     // A replaced machine that still runs has the same author, but its watermarks do not advance.
     if (hasWatermarkAfter(cleanupWatermarkMs)) {
-      pruner.deleteExpiredBackups(
-          repository,
-          shard.id(),
-          author,
-          environment.settings().get(BackupSettings.RETAINED_COUNT));
-      lastCleanupBackup = manifest.id();
-      cleanupWatermarkMs = Long.MAX_VALUE;
+      pruneBackups(storage, author, manifest.id());
     }
+  }
+
+  /**
+   * The chunks of failed attempts can fill the storage. After other failures they stay for the next
+   * attempt, unless the pruning for the newest backup is still pending.
+   */
+  private void writeBackupOrPrune(
+      ClusterStorage storage, BackupRepository repository, BackupId.Author author)
+      throws IOException, InterruptedException {
+    try {
+      writeBackup(storage, repository, author);
+    } catch (IOException e) {
+      BackupManifest manifest = newest;
+      if (ObjectStorages.isOutOfSpace(e)
+          || (manifest != null && !manifest.id().equals(lastCleanupBackup))) {
+        try {
+          pruneIfWatermarkAdvances(storage, author);
+        } catch (IOException pruningFailure) {
+          LOGGER.warn(
+              "Cannot prune the backups of shard={}: {}", shard.id(), pruningFailure.toString());
+        }
+      }
+      throw e;
+    }
+  }
+
+  /** A replaced machine has the same author as its replacement, but receives no new watermark. */
+  private void pruneIfWatermarkAdvances(ClusterStorage storage, BackupId.Author author)
+      throws IOException, InterruptedException {
+    BackupManifest manifest = newest;
+    if (manifest == null) {
+      return;
+    }
+    long watermarkMs = getMaxWatermarkMs();
+    long deadlineMs = environment.clock().getMonotonicMs() + WATERMARK_TIMEOUT_MS;
+    while (environment.clock().getMonotonicMs() < deadlineMs) {
+      if (hasReachedSite() && hasWatermarkAfter(watermarkMs)) {
+        pruneBackups(storage, author, manifest.id());
+        return;
+      }
+      Thread.sleep(WATERMARK_POLL_INTERVAL_MS);
+    }
+  }
+
+  private void pruneBackups(ClusterStorage storage, BackupId.Author author, BackupId newestIntactId)
+      throws IOException {
+    storage.checkOwnership();
+    BackupRepository repository = storage.openBackups();
+    int retainedCount = environment.settings().get(BackupSettings.RETAINED_COUNT);
+    // Later, corrupt manifests must not displace the backup whose coverage the sites rely on.
+    int requiredCount = repository.listManifests(shard.id()).tailMap(newestIntactId).size();
+    pruner.deleteExpiredBackups(
+        repository, shard.id(), author, Math.max(retainedCount, requiredCount));
+    lastCleanupBackup = newestIntactId;
+    lastCleanupRetainedCount = retainedCount;
+    cleanupWatermarkMs = Long.MAX_VALUE;
   }
 
   /**
@@ -240,8 +305,13 @@ public final class BackupService implements AutoCloseable {
   }
 
   private boolean hasWatermarkAfter(long timeMs) {
+    return getMaxWatermarkMs() > timeMs;
+  }
+
+  private long getMaxWatermarkMs() {
     return replica.getStatus().groups().stream()
-        .anyMatch(group -> Objects.requireNonNullElse(group.watermarkMs(), 0L) > timeMs);
+        .mapToLong(group -> Objects.requireNonNullElse(group.watermarkMs(), 0L))
+        .reduce(0, Math::max);
   }
 
   /** Opens the configured repository, and reads the shard's newest intact manifest. */

@@ -4,6 +4,7 @@ import com.caravel.adrollup.backup.BackupService;
 import com.caravel.adrollup.backup.BackupSettings;
 import com.caravel.adrollup.backup.BackupStatus;
 import com.caravel.adrollup.backup.ClusterStorage;
+import com.caravel.adrollup.backup.storage.ObjectStorages;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.settings.Setting;
@@ -14,6 +15,7 @@ import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.metrics.MetricSink;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.transport.ObjectStorage;
 import java.util.List;
 import java.util.Map;
 
@@ -23,6 +25,16 @@ public final class BackupFeature implements Feature {
 
   /** The name of the status section that holds a {@link BackupStatus}. */
   public static final String STATUS_SECTION = "backup";
+
+  private final ObjectStorage.Factory storageFactory;
+
+  public BackupFeature() {
+    this(ObjectStorages::openStorage);
+  }
+
+  BackupFeature(ObjectStorage.Factory storageFactory) {
+    this.storageFactory = storageFactory;
+  }
 
   @Override
   public List<Setting<?>> getSettings() {
@@ -38,7 +50,8 @@ public final class BackupFeature implements Feature {
         new BackupService(
             node.getEnvironment(),
             node.getComponent(Replica.class),
-            node.getComponent(DocumentStore.class));
+            node.getComponent(DocumentStore.class),
+            storageFactory);
     service.start();
     node.addResource(service);
     node.addComponent(BackupService.class, service);

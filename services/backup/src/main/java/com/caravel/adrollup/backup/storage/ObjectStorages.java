@@ -7,11 +7,16 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 
 /** Opens the directories and S3 buckets that hold backups and the archive. */
 public final class ObjectStorages {
   /** A client keeps connections and credentials, so it lives as long as the process. */
   private static final Map<String, S3Storage> BUCKETS_BY_URL = new ConcurrentHashMap<>();
+
+  /** Java reports ENOSPC and EDQUOT only as text, and S3 servers have no common error code. */
+  private static final Pattern OUT_OF_SPACE_MESSAGE =
+      Pattern.compile("(?i)no space left|quota ?exceeded|insufficient ?storage|StorageFull");
 
   private ObjectStorages() {}
 
@@ -24,5 +29,12 @@ public final class ObjectStorages {
         ? new DirectoryStorage(Path.of(url))
         : BUCKETS_BY_URL.computeIfAbsent(
             url, _ -> new S3Storage(URI.create(url), S3Storage.MAX_PAGE_SIZE));
+  }
+
+  /** Returns whether failure, or one of its causes, reports a full storage or an exceeded quota. */
+  public static boolean isOutOfSpace(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return OUT_OF_SPACE_MESSAGE.matcher(failure.toString()).find()
+        || (cause != null && isOutOfSpace(cause));
   }
 }

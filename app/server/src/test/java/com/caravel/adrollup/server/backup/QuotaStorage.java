@@ -1,0 +1,50 @@
+package com.caravel.adrollup.server.backup;
+
+import com.caravel.adrollup.transport.ObjectStorage;
+import com.caravel.adrollup.transport.ObjectStorage.ListedObject;
+import java.io.IOException;
+import java.util.List;
+
+/** A storage that rejects chunks once the chunks of central-1 reach a limit. */
+final class QuotaStorage implements ObjectStorage {
+  static final String CHUNK_DIRECTORY = "chunks/0.central-1";
+
+  private final ObjectStorage delegate;
+  private volatile int maxChunkCount = Integer.MAX_VALUE;
+
+  QuotaStorage(ObjectStorage delegate) {
+    this.delegate = delegate;
+  }
+
+  void limitToCurrentUsage() throws IOException {
+    maxChunkCount = listObjects(CHUNK_DIRECTORY).size();
+  }
+
+  @Override
+  public synchronized void putObject(String key, byte[] contents) throws IOException {
+    if (key.startsWith(CHUNK_DIRECTORY) && listObjects(CHUNK_DIRECTORY).size() >= maxChunkCount) {
+      throw new IOException("No space left on device");
+    }
+    delegate.putObject(key, contents);
+  }
+
+  @Override
+  public byte[] getObject(String key) throws IOException {
+    return delegate.getObject(key);
+  }
+
+  @Override
+  public byte[] getRange(String key, long offset, int length) throws IOException {
+    return delegate.getRange(key, offset, length);
+  }
+
+  @Override
+  public List<ListedObject> listObjects(String directory) throws IOException {
+    return delegate.listObjects(directory);
+  }
+
+  @Override
+  public void deleteObject(String key) throws IOException {
+    delegate.deleteObject(key);
+  }
+}
