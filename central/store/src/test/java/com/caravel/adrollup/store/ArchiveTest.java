@@ -8,14 +8,18 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.MemoryStorage;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.store.archive.ArchivedFile;
+import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.ObjectStorage;
+import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -214,6 +219,25 @@ class ArchiveTest {
   }
 
   @Test
+  void fileStaysLocalIfTheUrlChangesDuringItsUpload() {
+    startStore(1);
+    Topology successor =
+        fixture
+            .getEnvironment()
+            .topology()
+            .withSettings(settings.with(ArchiveSettings.URL.key(), ""));
+    fixture = new StoreFixture(1, settings, loop -> installAfterArchiveTasks(loop, successor));
+    fixture.setArchiveStorage(storage);
+    fixture.getMachine().setClockOffsetMs(CLOCK_OFFSET_MS);
+
+    foldEvents(generator.createEvents(1_500));
+    settleStore();
+
+    assertThat(storage.getObjects()).isNotEmpty();
+    assertThat(fixture.getStore().listArchiveReferences()).isEmpty();
+  }
+
+  @Test
   void readsBlocksThatCrossPagesAndObjects() {
     settings = Settings.DEFAULTS.with(ArchiveSettings.URL.key(), "/archive");
     NodeEnvironment environment =
@@ -370,5 +394,26 @@ class ArchiveTest {
 
   private static void assertUnavailable(Runnable action) {
     assertThatThrownBy(action::run).matches(Archive::isArchiveFailure);
+  }
+
+  /** Returns a loop that installs topology before it delivers the result of an archive task. */
+  private EventLoop installAfterArchiveTasks(EventLoop loop, Topology topology) {
+    return (EventLoop)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {EventLoop.class},
+            (_, method, arguments) -> {
+              Object result = method.invoke(loop, arguments);
+              return method.getName().equals("offload") && arguments[0] == WorkerPool.ARCHIVE
+                  ? ((CompletableFuture<?>) result)
+                      .thenCompose(
+                          value ->
+                              fixture
+                                  .getEnvironment()
+                                  .topologyStore()
+                                  .install(topology)
+                                  .thenApply(_ -> value))
+                  : result;
+            });
   }
 }

@@ -1,9 +1,11 @@
 package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchiveRepository;
+import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
@@ -43,6 +45,8 @@ public final class StaleReferenceMonitor implements AutoCloseable {
 
   /** The files that existed while this replica referred to them, which keeps them. */
   private Set<ArchiveId> checkedIds = Set.of();
+
+  private String checkedUrl = "";
 
   public StaleReferenceMonitor(NodeEnvironment environment, Replica replica) {
     this.environment = environment;
@@ -92,6 +96,12 @@ public final class StaleReferenceMonitor implements AutoCloseable {
   }
 
   private void checkReferences() throws IOException, InterruptedException {
+    Topology topology = environment.topology();
+    String url = topology.settings().get(ArchiveSettings.URL);
+    if (!url.equals(checkedUrl)) {
+      checkedUrl = url;
+      checkedIds = Set.of();
+    }
     Map<Long, List<ArchiveId>> idsByDay = new HashMap<>(replica.getStore().listArchivedDays());
     Set<ArchiveId> ids = new HashSet<>();
     idsByDay.values().forEach(ids::addAll);
@@ -99,7 +109,7 @@ public final class StaleReferenceMonitor implements AutoCloseable {
       checkedIds = ids;
       return;
     }
-    ArchiveRepository archive = new ClusterStorage(environment.topology()).openArchive();
+    ArchiveRepository archive = new ClusterStorage(topology).openArchive();
     Set<ArchiveId> storedIds = new HashSet<>(archive.listFiles(ArchiveRepository.Use.ARCHIVE));
     ids.retainAll(storedIds);
     checkedIds = ids;

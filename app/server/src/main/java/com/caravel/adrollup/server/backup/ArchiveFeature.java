@@ -3,17 +3,28 @@ package com.caravel.adrollup.server.backup;
 import com.caravel.adrollup.backup.ArchiveCleaner;
 import com.caravel.adrollup.backup.BackupService;
 import com.caravel.adrollup.backup.StaleReferenceMonitor;
+import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.replica.Replica;
+import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.metrics.MetricSink;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.ArchiveStatus;
+import java.util.List;
 
 /** Cleans the archive up, and publishes each central node's use of it. */
 public final class ArchiveFeature implements Feature {
   /** The name of the status section that holds an {@link ArchiveStatus}. */
   public static final String STATUS_SECTION = "archive";
+
+  public static final String FILES_PATH = "/v1/archive/files";
+
+  private static final long RETRY_DELAY_MS = 1_000;
+
+  /** The archived files of one replica. */
+  public record ArchivedFiles(long topologyVersion, List<ArchiveId> archiveIds) {}
 
   @Override
   public void install(NodeContext node) {
@@ -28,8 +39,26 @@ public final class ArchiveFeature implements Feature {
     StaleReferenceMonitor monitor = new StaleReferenceMonitor(node.getEnvironment(), replica);
     monitor.start();
     node.addResource(monitor);
+    node.getRouter()
+        .addRoute(
+            "GET",
+            FILES_PATH,
+            Scope.MONITOR,
+            exchange -> exchange.sendJson(200, listFiles(node, replica)));
     node.addStatusSection(STATUS_SECTION, () -> getStatus(replica));
     node.getMetrics().addSource(sink -> collectMetrics(sink, getStatus(replica), cleaner));
+  }
+
+  private static ArchivedFiles listFiles(NodeContext node, Replica replica) {
+    if (replica.getStatus().store() == null) {
+      throw ServiceException.unavailable(
+          "replica_catching_up",
+          "node=%s has not opened its store".formatted(node.getEnvironment().nodeName()),
+          RETRY_DELAY_MS);
+    }
+    return new ArchivedFiles(
+        node.getEnvironment().topology().version(),
+        replica.getStore().listArchivedDays().values().stream().flatMap(List::stream).toList());
   }
 
   private static ArchiveStatus getStatus(Replica replica) {

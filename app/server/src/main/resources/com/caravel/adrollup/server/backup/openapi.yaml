@@ -31,3 +31,20 @@ paths:
                   request_error: {type: [string, "null"]}
                   error: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/archive/files:
+    get:
+      operationId: listArchivedFiles
+      summary: Lists the files that this node has moved to the archive.
+      security: [{token: [monitor]}]
+      responses:
+        "200":
+          description: The files, and the topology version that the node had before it listed them.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [topology_version, archive_ids]
+                properties:
+                  topology_version: {type: integer}
+                  archive_ids: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}

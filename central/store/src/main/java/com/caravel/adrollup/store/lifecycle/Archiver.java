@@ -163,13 +163,16 @@ final class Archiver {
   /** If the upload lacks a second verification, asks verifiers for it and tries once more. */
   private CompletableFuture<Boolean> moveFile(
       ArchiveJob job, Version version, @Nullable ArchivePeers verifiers) {
+    String url = state.getDirectory().environment().settings().get(ArchiveSettings.URL);
     return offloadTask(() -> attemptMove(job, version))
         .thenCompose(
             attempt -> {
               CompletableFuture<Boolean> moved;
               Settings settings = state.getDirectory().environment().settings();
-              if (attempt.output() != null && !createPolicy(settings).isOldEnough(job)) {
-                // archive_after was raised meanwhile, so a copy of the archive may lack this file.
+              if (attempt.output() != null
+                  && (!settings.get(ArchiveSettings.URL).equals(url)
+                      || !createPolicy(settings).isOldEnough(job))) {
+                // archive_url or archive_after has changed, so the new location may lack this file.
                 moved =
                     CompletableFuture.completedFuture(
                         releaseOutputs(
