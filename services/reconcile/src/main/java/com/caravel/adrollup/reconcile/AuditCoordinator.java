@@ -4,8 +4,10 @@ import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.OffsetRange;
 import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.model.topology.GroupState;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
@@ -29,8 +31,7 @@ record AuditCoordinator(
    * full is set, it skips those of earlier audits.
    */
   void auditLogs(Coverage folded, boolean full) throws IOException, InterruptedException {
-    Coverage selected =
-        full ? folded : AuditProgress.read(documents).selectPending(folded, environment.topology());
+    Coverage selected = full ? folded : selectUnaudited(folded);
     SiteLogs logs = new SiteLogs(environment, client.silenceTimeoutMs());
     if (full) {
       for (SiteGroup group : logs.findUnreachableGroups(_ -> true)) {
@@ -70,6 +71,21 @@ record AuditCoordinator(
             unreachable.isEmpty(),
             new Timestamp(environment.clock().getWallTimeMs()))
         .write(documents);
+  }
+
+  /** An audit records a retired group's batches as deleted, although its nodes may store them. */
+  private Coverage selectUnaudited(Coverage folded) throws IOException, InterruptedException {
+    AuditProgress progress = AuditProgress.read(documents);
+    Topology topology = environment.topology();
+    Coverage deleted =
+        progress
+            .computeDeletedCoverage()
+            .intersection(folded)
+            .difference(topology.getLostCoverage());
+    return topology.groups().stream()
+        .filter(group -> group.state() == GroupState.RECOVERING)
+        .map(group -> deleted.filterByGroup(group.name()))
+        .reduce(progress.selectPending(folded, topology), Coverage::union);
   }
 
   private void reportUnaudited(Coverage batches, String reason) {

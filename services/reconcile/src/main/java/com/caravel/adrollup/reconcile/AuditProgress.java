@@ -65,7 +65,11 @@ record AuditProgress(
 
   /** Returns the batches that are audited or recorded as deleted. */
   Coverage computeCoverage() {
-    return deleted.stream().map(UnauditedRange::ranges).reduce(audited, Coverage::union);
+    return audited.union(computeDeletedCoverage());
+  }
+
+  Coverage computeDeletedCoverage() {
+    return deleted.stream().map(UnauditedRange::ranges).reduce(Coverage.EMPTY, Coverage::union);
   }
 
   /**

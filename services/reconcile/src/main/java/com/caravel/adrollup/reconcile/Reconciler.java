@@ -109,7 +109,10 @@ public final class Reconciler implements AutoCloseable {
 
   public ReconciliationStatus readStatus() throws IOException, InterruptedException {
     // In this order, the coverage includes the results of every finished run.
-    return new ReconciliationStatus(listRuns(), readAuditProgress().computeCoverage());
+    List<RunStatus> runs = listRuns();
+    AuditProgress progress = readAuditProgress();
+    return new ReconciliationStatus(
+        runs, progress.computeCoverage(), progress.computeDeletedCoverage());
   }
 
   /** Returns the latest run of each coordinator, newest first. */

@@ -2,11 +2,19 @@ package com.caravel.adrollup.reconcile;
 
 import com.caravel.adrollup.model.coverage.Coverage;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The state of reconciliation. The JSON form is that of the API.
  *
  * @param runs the latest run of each coordinator, newest first
  * @param auditCoverage the log batches that are audited, or were deleted before an audit
+ * @param deletedCoverage the part of auditCoverage that no audit has read
  */
-public record ReconciliationStatus(List<RunStatus> runs, Coverage auditCoverage) {}
+public record ReconciliationStatus(
+    List<RunStatus> runs, Coverage auditCoverage, Coverage deletedCoverage) {
+  public ReconciliationStatus {
+    // Release 0.2.0 omits this field.
+    deletedCoverage = Objects.requireNonNullElse(deletedCoverage, Coverage.EMPTY);
+  }
+}

@@ -1,10 +1,13 @@
 package com.caravel.adrollup.cli.topology;
 
 import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.control.change.RecoverGroup;
 import com.caravel.adrollup.control.change.Step;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.topology.RetiredGroup;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.reconcile.ReconciliationStatus;
@@ -32,6 +35,51 @@ final class AuditWait {
    */
   static Step deferUntilAudited(ControlClient client, Topology current, Step step)
       throws IOException, InterruptedException {
+    return deferStep(client, current, step, Coverage.EMPTY);
+  }
+
+  /**
+   * Works like {@link #deferUntilAudited} for a step of the recovery of groupName. It also has the
+   * retired batches audited that the group still stores, because a restore or an undone takeover
+   * can lose the result of their audit.
+   */
+  static Step amendRecoveryStep(
+      ControlClient client, ClusterObservation observation, String groupName, Step step)
+      throws IOException, InterruptedException {
+    Topology current = observation.topology();
+    RetiredGroup retired = current.findRetiredGroup(groupName);
+    if (retired == null) {
+      return step;
+    }
+    Coverage stored =
+        observation
+            .getRetiredLog(groupName)
+            .stored()
+            .intersection(retired.coverage())
+            .difference(current.getLostCoverage());
+    if (step instanceof Step.Done && !selectUnaudited(fetchStatus(client), stored).isEmpty()) {
+      return new Step.Publish(
+          RecoverGroup.addRecoveringGroup(current, retired),
+          "Recovering group %s for the audit of its log".formatted(groupName));
+    }
+    boolean removesGroup =
+        step instanceof Step.Publish publish && publish.successor().findGroup(groupName) == null;
+    return removesGroup ? deferStep(client, current, step, stored) : step;
+  }
+
+  private static ReconciliationStatus fetchStatus(ControlClient client)
+      throws IOException, InterruptedException {
+    return Json.MAPPER.readValue(
+        client.sendRequest(ApiRequest.of("GET", PATH)), ReconciliationStatus.class);
+  }
+
+  private static Coverage selectUnaudited(ReconciliationStatus status, Coverage batches) {
+    return batches.difference(status.auditCoverage().difference(status.deletedCoverage()));
+  }
+
+  private static Step deferStep(
+      ControlClient client, Topology current, Step step, Coverage storedRetired)
+      throws IOException, InterruptedException {
     if (!(step instanceof Step.Publish(Topology successor, String _))) {
       return step;
     }
@@ -40,13 +88,15 @@ final class AuditWait {
             .getRetiredCoverage()
             .difference(current.getRetiredCoverage())
             .difference(successor.getLostCoverage());
-    if (retiring.isEmpty()) {
+    if (retiring.isEmpty() && storedRetired.isEmpty()) {
       return step;
     }
-    ReconciliationStatus status =
-        Json.MAPPER.readValue(
-            client.sendRequest(ApiRequest.of("GET", PATH)), ReconciliationStatus.class);
-    long pendingCount = retiring.difference(status.auditCoverage()).getBatchCount();
+    ReconciliationStatus status = fetchStatus(client);
+    long pendingCount =
+        retiring
+            .difference(status.auditCoverage())
+            .union(selectUnaudited(status, storedRetired))
+            .getBatchCount();
     if (pendingCount == 0) {
       if (!current.settings().get(CommonSettings.BACKUP_URL).isEmpty()) {
         // A restored cluster cannot repeat the audit. The backup of any shard has its result.

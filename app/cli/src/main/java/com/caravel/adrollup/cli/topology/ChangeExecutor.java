@@ -173,8 +173,10 @@ public final class ChangeExecutor {
               .formatted(observation.topology().version(), directory.getTopologyFile()));
     }
     Step step = change.planStep(observation);
-    if (change instanceof RetireGroup || change instanceof RecoverGroup) {
+    if (change instanceof RetireGroup) {
       step = AuditWait.deferUntilAudited(client, observation.topology(), step);
+    } else if (change instanceof RecoverGroup(String groupName)) {
+      step = AuditWait.amendRecoveryStep(client, observation, groupName, step);
     } else if (change instanceof UpdateSettings) {
       step = LatenessFence.amendStep(observation, step);
     }

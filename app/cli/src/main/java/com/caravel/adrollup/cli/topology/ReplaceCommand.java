@@ -3,11 +3,17 @@ package com.caravel.adrollup.cli.topology;
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.change.ReplaceNode;
 import com.caravel.adrollup.control.change.Step;
+import com.caravel.adrollup.control.change.TopologyChange;
 import com.caravel.adrollup.control.change.UpdateSettings;
+import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.auth.AuthSettings;
 import com.caravel.adrollup.server.config.ConfigFiles;
+import com.caravel.adrollup.server.config.NodeConfig;
+import com.caravel.adrollup.server.setup.ClusterDirectory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -61,13 +67,39 @@ final class ReplaceCommand implements Callable<Integer> {
     if (!(change.planStep(observation) instanceof Step.Done)) {
       ConfigFiles.writeJson(pendingFile, replacement);
     }
-    executor.executeChange(change, List.of(replacement));
+    executor.executeChange(
+        createChange(executor.getDirectory(), replacement), List.of(replacement));
     // Otherwise nothing was replaced, and the node may still use a certificate that was renewed.
     if (Files.exists(pendingFile)) {
       revokePreviousCertificates(executor);
       Files.deleteIfExists(pendingFile);
     }
     return 0;
+  }
+
+  /** A node that returns to a former host can have a certificate that was replaced earlier. */
+  private TopologyChange createChange(ClusterDirectory directory, NodeSpec replacement) {
+    return observation -> {
+      Step step = new ReplaceNode(replacement).planStep(observation);
+      Topology topology = observation.topology();
+      // Until the replacement is configured, the current certificate is its predecessor's.
+      Path configFile = directory.getNodeConfigFile(nodeName);
+      if (!(step instanceof Step.Wait)
+          || !Files.exists(configFile)
+          || NodeConfig.read(configFile).generation() != replacement.generation()) {
+        return step;
+      }
+      try {
+        Settings settings = directory.reinstateCertificate(topology.settings(), nodeName);
+        return settings.equals(topology.settings())
+            ? step
+            : new Step.Publish(
+                topology.withSettings(settings),
+                "Removing the certificate of %s from replaced_certificates".formatted(nodeName));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    };
   }
 
   private void revokePreviousCertificates(ChangeExecutor executor)

@@ -2,6 +2,7 @@ package com.caravel.adrollup.cli.topology;
 
 import com.caravel.adrollup.backup.ClusterStorage;
 import com.caravel.adrollup.backup.DocumentMigration;
+import com.caravel.adrollup.backup.SplitReversal;
 import com.caravel.adrollup.backup.Takeover;
 import com.caravel.adrollup.cli.connection.DirectoryOption;
 import com.caravel.adrollup.cli.connection.OperatorConnections;
@@ -74,6 +75,12 @@ public final class TakeOverCommand implements Callable<Integer> {
       description = ChangeOptions.CERTIFICATES_DESCRIPTION)
   private @Nullable Path certificateDirectory;
 
+  @Option(
+      names = "--undo-split",
+      paramLabel = "SHARD",
+      description = "A shard that was split after a mistaken takeover; it replaces its children.")
+  private List<Integer> splitShardIds = new ArrayList<>();
+
   @Option(names = "--yes", description = "Confirms that the nodes which do not answer are lost.")
   private boolean confirmed;
 
@@ -87,9 +94,20 @@ public final class TakeOverCommand implements Callable<Integer> {
     var storage =
         new ClusterStorage(
             current.withSettings(BackupUrlHistory.applyChanges(current.settings(), settings)));
+    for (int shardId : splitShardIds) {
+      storage =
+          new ClusterStorage(
+              SplitReversal.reinstateShard(
+                  storage,
+                  directory
+                      .readFormerTopology(topology -> topology.findShard(shardId) != null)
+                      .orElse(current),
+                  shardId,
+                  answeringNodes));
+    }
     List<String> lostNodes = findLostNodes(storage, answeringNodes);
     Provisioner provisioner = Provisioner.create(directory, certificateDirectory);
-    List<NodeSpec> replacements = createReplacements(current, lostNodes, provisioner);
+    List<NodeSpec> replacements = createReplacements(storage.topology(), lostNodes, provisioner);
     DocumentMigration migration = DocumentMigration.planMigration(storage, System.out::println);
     if (!confirmed) {
       throw new IllegalArgumentException(
@@ -98,12 +116,16 @@ public final class TakeOverCommand implements Callable<Integer> {
     }
     long token = new SecureRandom().nextLong();
     migration.copyDocuments(token);
-    Topology successor =
-        directory.signTopology(Takeover.startLineage(storage, replacements, token));
+    Topology successor = Takeover.startLineage(storage, replacements, token);
+    Settings reinstated = successor.settings();
     for (String nodeName : lostNodes) {
       provisioner.configureNode(successor, successor.getNode(nodeName));
+      reinstated = directory.reinstateCertificate(reinstated, nodeName);
     }
-    directory.writeTopology(successor);
+    if (!reinstated.equals(successor.settings())) {
+      successor = successor.withSettings(reinstated);
+    }
+    directory.writeTopology(directory.signTopology(successor));
     publishTopology(directory);
     System.out.printf(
         "Started lineage %d. Install %s from %s, run 'adrollup backup restore' on one replica of each of their shards, and start them%n",

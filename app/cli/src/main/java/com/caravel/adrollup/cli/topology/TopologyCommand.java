@@ -23,6 +23,7 @@ import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.Features;
+import com.caravel.adrollup.store.archive.ArchiveSettings;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -248,10 +249,14 @@ public final class TopologyCommand {
       throws IOException, InterruptedException {
     new Settings(changes).validate(Features.getAllSettings());
     ManagedSettings.checkAbsent(changes.keySet());
-    options
-        .createExecutor()
-        .executeChange(
-            new UpdateSettings(settings -> BackupUrlHistory.applyChanges(settings, changes)));
+    ChangeExecutor executor = options.createExecutor();
+    var change = new UpdateSettings(settings -> BackupUrlHistory.applyChanges(settings, changes));
+    String archiveUrl = changes.get(ArchiveSettings.URL.key());
+    if (archiveUrl == null) {
+      executor.executeChange(change);
+    } else {
+      new ArchiveRelocation(executor, archiveUrl).executeChange(change);
+    }
   }
 
   @Command(

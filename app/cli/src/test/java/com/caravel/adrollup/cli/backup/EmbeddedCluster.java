@@ -2,10 +2,16 @@ package com.caravel.adrollup.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.cli.Main;
 import com.caravel.adrollup.cli.local.PortAllocator;
 import com.caravel.adrollup.control.TopologyService;
 import com.caravel.adrollup.control.change.SplitShard;
 import com.caravel.adrollup.control.change.Step;
+import com.caravel.adrollup.log.SiteLog;
+import com.caravel.adrollup.model.batch.BatchCodec;
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
@@ -13,6 +19,7 @@ import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.config.NodeConfig;
 import com.caravel.adrollup.server.node.Node;
+import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import com.caravel.adrollup.server.setup.ClusterInitializer;
 import com.caravel.adrollup.server.setup.NodeOptions;
@@ -25,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A cluster of one shard whose nodes run in this process. */
 final class EmbeddedCluster implements AutoCloseable {
@@ -32,6 +40,7 @@ final class EmbeddedCluster implements AutoCloseable {
   final List<Node> nodes = new ArrayList<>();
   private final PortAllocator ports = new PortAllocator(List.of());
   private final List<Throwable> haltCauses = new CopyOnWriteArrayList<>();
+  private final List<NodeSpec> haltingNodes = new CopyOnWriteArrayList<>();
 
   /** Returns once all nodes are ready. */
   EmbeddedCluster(Path root, List<String> sites, Settings settings) throws Exception {
@@ -52,7 +61,7 @@ final class EmbeddedCluster implements AutoCloseable {
         IntStream.rangeClosed(4, 9)
             .mapToObj(number -> createNode("central-" + number, NodeRole.CENTRAL, generation))
             .toList();
-    TopologyService service = nodes.getFirst().getContext().getComponent(TopologyService.class);
+    TopologyService service = getContext("central-1").getComponent(TopologyService.class);
     var step =
         (Step.Publish)
             new SplitShard(0, newNodes).planStep(Futures.await(service.observeCluster()));
@@ -82,10 +91,26 @@ final class EmbeddedCluster implements AutoCloseable {
         root.resolve("data", node.name()), root.resolve("audit", node.name()), Map.of());
   }
 
-  private void startNodes(List<NodeSpec> specs) throws Exception {
+  void expectHalt(NodeSpec node) {
+    haltingNodes.add(node);
+  }
+
+  void startNode(NodeSpec node) throws Exception {
+    NodeConfig config = NodeConfig.read(directory.getNodeConfigFile(node.name()));
+    nodes.add(
+        Node.start(
+            config,
+            Features.ALL,
+            cause -> {
+              if (!haltingNodes.contains(node)) {
+                haltCauses.add(cause);
+              }
+            }));
+  }
+
+  void startNodes(List<NodeSpec> specs) throws Exception {
     for (NodeSpec node : specs) {
-      NodeConfig config = NodeConfig.read(directory.getNodeConfigFile(node.name()));
-      nodes.add(Node.start(config, Features.ALL, haltCauses::add));
+      startNode(node);
     }
     new Poller(Duration.ofSeconds(60), Duration.ofMillis(50))
         .waitUntil(
@@ -99,5 +124,43 @@ final class EmbeddedCluster implements AutoCloseable {
   public void close() {
     nodes.forEach(Node::close);
     assertThat(haltCauses).isEmpty();
+  }
+
+  NodeContext getContext(String nodeName) {
+    return getNode(nodeName).getContext();
+  }
+
+  void stopNodes(List<NodeSpec> specs) {
+    for (NodeSpec spec : specs) {
+      Node node = getNode(spec.name());
+      node.close();
+      nodes.remove(node);
+    }
+  }
+
+  void appendClick(String siteNodeName, long eventTimeMs) throws Exception {
+    NodeContext node = getContext(siteNodeName);
+    Event click = Event.builder("click", eventTimeMs, EventType.CLICK, 1).build();
+    Futures.await(
+        Futures.composeOn(
+            node.getEnvironment().loop(),
+            () ->
+                node.getComponent(SiteLog.class)
+                    .append(BatchCodec.encode(EventBatch.of(List.of(click))), 1)));
+  }
+
+  /** Runs command on this cluster, and returns its exit code. */
+  int executeCommand(Object command, String... arguments) {
+    return Main.createCommandLine(command)
+        .execute(
+            Stream.concat(Stream.of(arguments), Stream.of("--data-dir=" + directory.root()))
+                .toArray(String[]::new));
+  }
+
+  private Node getNode(String nodeName) {
+    return nodes.stream()
+        .filter(node -> node.getContext().getEnvironment().nodeName().equals(nodeName))
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -1,8 +1,10 @@
 package com.caravel.adrollup.server.setup;
 
+import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.RetiredGroup;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.auth.AuthSettings;
 import com.caravel.adrollup.server.auth.TokenIssuer;
 import com.caravel.adrollup.server.auth.TopologySignatures;
 import com.caravel.adrollup.server.config.ConfigFiles;
@@ -12,6 +14,7 @@ import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -20,6 +23,11 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -90,24 +98,29 @@ public record ClusterDirectory(Path root) {
     }
   }
 
-  /**
-   * Returns the nodes of a removed group, or an empty list. Their directories keep the last
-   * topology that listed them.
-   */
+  /** Returns the nodes of a removed group, or an empty list. */
   public List<NodeSpec> readFormerNodes(String groupName) throws IOException {
+    return readFormerTopology(topology -> topology.findGroup(groupName) != null)
+        .map(
+            topology ->
+                Objects.requireNonNull(topology.findGroup(groupName)).nodes().stream()
+                    .map(topology::getNode)
+                    .toList())
+        .orElse(List.of());
+  }
+
+  /**
+   * Returns the newest topology in a node directory that filter accepts. The directory of a removed
+   * node keeps the last topology that listed it.
+   */
+  public Optional<Topology> readFormerTopology(Predicate<Topology> filter) throws IOException {
     try (Stream<Path> nodeDirectories = Files.list(root.resolve("config"))) {
       return nodeDirectories
           .map(directory -> directory.resolve(getTopologyFile().getFileName()))
           .filter(Files::exists)
           .map(file -> ConfigFiles.readJson("topology", file.toString(), Topology.class))
-          .filter(topology -> topology.findGroup(groupName) != null)
-          .max(Comparator.comparingLong(Topology::version))
-          .map(
-              topology ->
-                  Objects.requireNonNull(topology.findGroup(groupName)).nodes().stream()
-                      .map(topology::getNode)
-                      .toList())
-          .orElse(List.of());
+          .filter(filter)
+          .max(Comparator.comparingLong(Topology::version));
     }
   }
 
@@ -134,6 +147,18 @@ public record ClusterDirectory(Path root) {
     return usesLastCertificate
         ? serialNumbers.stream().filter(serial -> !serial.equals(serialNumbers.getLast())).toList()
         : serialNumbers;
+  }
+
+  /** Returns settings without the current certificate of nodeName in replaced_certificates. */
+  public Settings reinstateCertificate(Settings settings, String nodeName) throws IOException {
+    List<String> serialNumbers = readSerialNumbers(nodeName);
+    Set<BigInteger> replaced = new TreeSet<>(settings.get(AuthSettings.REPLACED_CERTIFICATES));
+    if (serialNumbers.isEmpty() || !replaced.remove(new BigInteger(serialNumbers.getLast(), 16))) {
+      return settings;
+    }
+    return settings.with(
+        AuthSettings.REPLACED_CERTIFICATES.key(),
+        replaced.stream().map(serial -> serial.toString(16)).collect(Collectors.joining(",")));
   }
 
   /** Records that certificateFile is now the certificate of nodeName. */

@@ -170,6 +170,9 @@ paths:
                   audit_coverage:
                     type: object
                     description: By stream, the offset ranges that are audited or were deleted before an audit.
+                  deleted_coverage:
+                    type: object
+                    description: The part of audit_coverage that no audit has read.
         default: {$ref: "#/components/responses/Problem"}
   /v1/statements:
     post:

@@ -42,6 +42,13 @@ public record RecoverGroup(String groupName) implements TopologyChange {
         : finishRecovery(assessment, group, retired);
   }
 
+  /** Returns the successor of topology in which retired is recovering. */
+  public static Topology addRecoveringGroup(Topology topology, RetiredGroup retired) {
+    TopologyBuilder builder = new TopologyBuilder(topology).putGroup(retired.toRecoveringGroup());
+    retired.nodes().forEach(builder::putNode);
+    return builder.build();
+  }
+
   private Step startRecovery(LossAssessment assessment, RetiredGroup retired) {
     Topology topology = assessment.observation().topology();
     RetiredLog log = assessment.observation().getRetiredLog(groupName);
@@ -50,10 +57,8 @@ public record RecoverGroup(String groupName) implements TopologyChange {
         RetiredLog.selectRecoverable(topology, log.stored())
             .difference(retired.coverage().intersection(assessment.getHeldByAllShards()));
     if (!missing.isEmpty()) {
-      TopologyBuilder builder = new TopologyBuilder(topology).putGroup(retired.toRecoveringGroup());
-      retired.nodes().forEach(builder::putNode);
       return new Step.Publish(
-          builder.build(),
+          addRecoveringGroup(topology, retired),
           "Recovering %d batches of group %s".formatted(missing.getBatchCount(), groupName));
     } else if (!log.uncounted().isEmpty()) {
       return new Step.Wait(
