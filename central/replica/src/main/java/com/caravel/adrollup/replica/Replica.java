@@ -60,7 +60,7 @@ public final class Replica {
         .offload(
             WorkerPool.DISK,
             () -> {
-              RangeMarker.claimDirectory(environment.disk(), shard);
+              RangeMarker.claimDirectory(environment.disk(), shard, environment.settings());
               DayRebuild.deleteStore(environment.disk());
               return ClockCorrections.readState(environment.disk());
             })

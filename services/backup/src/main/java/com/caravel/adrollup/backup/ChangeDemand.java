@@ -40,15 +40,26 @@ final class ChangeDemand {
   }
 
   /**
-   * Returns the batches of retired groups, and those of leaving groups if folded has gained none
-   * since the previous call. Otherwise a long drain would displace all older backups.
+   * Returns the batches of retired groups and of lost site disks, and those of leaving groups if
+   * folded has gained none since the previous call. Otherwise a long drain would displace all older
+   * backups.
    */
   Coverage pollRetiring(Topology topology, Coverage folded) {
     List<String> groupNames = listLeavingGroups(topology);
     Coverage drained = folded.filterStreams(stream -> groupNames.contains(stream.group()));
     boolean unchanged = drained.equals(previousDrained);
     previousDrained = drained;
-    return topology.getRetiredCoverage().union(unchanged ? drained : Coverage.EMPTY);
+    return topology
+        .getRetiredCoverage()
+        .union(collectFromLostDisks(topology))
+        .union(unchanged ? drained : Coverage.EMPTY);
+  }
+
+  private static Coverage collectFromLostDisks(Topology topology) {
+    return topology.groups().stream()
+        .map(group -> topology.getMirroredFromLostDisks(group.name()))
+        .reduce(Coverage.EMPTY, Coverage::union)
+        .difference(topology.getLostCoverage());
   }
 
   private static List<String> listLeavingGroups(Topology topology) {

@@ -13,6 +13,7 @@ import com.caravel.adrollup.control.TopologyService;
 import com.caravel.adrollup.control.change.AddGroup;
 import com.caravel.adrollup.control.change.CancelSplit;
 import com.caravel.adrollup.control.change.DeclareGroupLost;
+import com.caravel.adrollup.control.change.DeclareIntervalLost;
 import com.caravel.adrollup.control.change.RaiseRetentionFloors;
 import com.caravel.adrollup.control.change.RetireGroup;
 import com.caravel.adrollup.control.change.SplitShard;
@@ -21,6 +22,7 @@ import com.caravel.adrollup.control.change.TopologyChange;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.metadata.catalog.CatalogZones;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Shard;
@@ -93,6 +95,32 @@ class ChangeRecoveryTest {
       assertThat(topology.getRetiredCoverage().isEmpty()).isFalse();
       assertThat(requireNonNull(newest).coverage().containsAll(topology.getRetiredCoverage()))
           .isTrue();
+    }
+  }
+
+  @Test
+  void lostIntervalWaitsForABackupOfTheMirroredBatches() throws Exception {
+    try (BillingCluster cluster = createCluster()) {
+      TestCluster.waitUntil(() -> createBackup(cluster, "central-1").requestError() == null);
+      sendEvents(cluster, 0, 100);
+      assertTotals(cluster, "central-1", 100);
+      List<String> siteNodes = List.of("east-1", "east-2", "east-3");
+      siteNodes.forEach(cluster.nodes::stopNode);
+      for (String nodeName : siteNodes) {
+        RecoverySteps.removeDataDirectory(cluster.nodes.readConfig(nodeName));
+        cluster.nodes.startNode(nodeName, Features.ALL);
+      }
+      TopologyChange change = new DeclareIntervalLost("east", "disk failure");
+
+      runUntil(cluster, change, Step.Publish.class);
+      runUntil(cluster, change, Step.Done.class);
+
+      Topology topology = cluster.nodes.getDirectory().readTopology();
+      Coverage mirrored = topology.getMirroredFromLostDisks("east");
+      BackupManifest newest =
+          BackupRepository.open(storage.toString()).findNewestManifest(topology.getShard(0));
+      assertThat(mirrored.isEmpty()).isFalse();
+      assertThat(requireNonNull(newest).coverage().containsAll(mirrored)).isTrue();
     }
   }
 

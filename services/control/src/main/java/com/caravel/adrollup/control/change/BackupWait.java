@@ -35,6 +35,19 @@ final class BackupWait {
                 .formatted(pendingShardIds));
   }
 
+  /** Returns done, or a step that waits for a backup of the batches of the group's lost disks. */
+  static Step deferUntilLostDisksCovered(
+      ClusterObservation observation, String groupName, Step.Done done) {
+    Topology topology = observation.topology();
+    Coverage mirrored =
+        topology.getMirroredFromLostDisks(groupName).difference(topology.getLostCoverage());
+    Step wait =
+        mirrored.isEmpty()
+            ? null
+            : createUnlessCovered(observation, topology.getActiveShards(), mirrored);
+    return wait != null ? wait : done;
+  }
+
   private static boolean hasBackup(ClusterObservation observation, Shard shard, Coverage required) {
     return observation.getReplicas(shard).stream()
         .anyMatch(

@@ -17,7 +17,10 @@ public record DeclareIntervalLost(String groupName, String reason) implements To
     if (group == null) {
       throw ChangeChecks.createNotFound(topology, "group", groupName);
     } else if (group.nodes().stream().filter(observation::isTrusted).count() >= 2) {
-      return new Step.Done("Group %s has at least two trusted disks".formatted(groupName));
+      return BackupWait.deferUntilLostDisksCovered(
+          observation,
+          groupName,
+          new Step.Done("Group %s has at least two trusted disks".formatted(groupName)));
     }
     // Once all have caught up, the observation has recorded their disks as the new disk set.
     Step wait =

@@ -23,7 +23,7 @@ public record ReplaceNode(NodeSpec replacement) implements TopologyChange {
       throw ChangeChecks.createNotFound(topology, "node", nodeName);
     } else if (current.equals(replacement)) {
       return observation.isReady(nodeName)
-          ? new Step.Done("%s has caught up".formatted(nodeName))
+          ? finishReplacement(observation)
           : new Step.Wait(
               "Waiting for %s to %s"
                   .formatted(nodeName, observation.isReachable(nodeName) ? "catch up" : "start"));
@@ -63,5 +63,13 @@ public record ReplaceNode(NodeSpec replacement) implements TopologyChange {
       }
     }
     return new Step.Publish(builder.build(), description);
+  }
+
+  private Step finishReplacement(ClusterObservation observation) {
+    var done = new Step.Done("%s has caught up".formatted(replacement.name()));
+    return replacement.role() == NodeRole.SITE
+        ? BackupWait.deferUntilLostDisksCovered(
+            observation, observation.topology().getGroupOfNode(replacement.name()).name(), done)
+        : done;
   }
 }
