@@ -31,7 +31,10 @@ public final class SplitReversal {
         current.shards().stream()
             .filter(shard -> parent != null && parent.range().isProperSupersetOf(shard.range()))
             .toList();
-    if (parent == null
+    if (descendants.isEmpty() && current.findShard(shardId) != null) {
+      // An interrupted takeover may have reinstated it already.
+      return current;
+    } else if (parent == null
         || descendants.isEmpty()
         || current.settings().get(SplitSettings.CANCELLED_SHARDS).contains((long) shardId)) {
       throw new IllegalArgumentException(
