@@ -62,7 +62,7 @@ final class BackupPruner {
       if (ids.isEmpty()) {
         throw new IOException("The listing has no backup of any shard");
       }
-      // The children of a later split reuse the node names, and so the chunks, of a cancelled one.
+      // Up to release 0.2.0, a split reused the node names, and so the chunks, of a cancelled one.
       for (BackupId id : ids) {
         if (id.shard() != shardId && id.getAuthor().equals(author)) {
           BackupManifest other = repository.findIntactManifest(id);

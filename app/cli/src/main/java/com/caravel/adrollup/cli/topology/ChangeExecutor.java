@@ -139,6 +139,10 @@ public final class ChangeExecutor {
             .mapToInt(name -> Integer.parseInt(name.substring(namePrefix.length() + 1)))
             .max()
             .orElse(0);
+    if (role == NodeRole.CENTRAL) {
+      // A concurrent reclaim deletes the chunks under the node names of a cancelled split.
+      lastNumber = Math.max(lastNumber, Topology.REPLICATION_FACTOR * topology.getNextShardId());
+    }
     List<NodeSpec> nodes = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       String name =
