@@ -139,6 +139,10 @@ public final class ChangeExecutor {
             .mapToInt(name -> Integer.parseInt(name.substring(namePrefix.length() + 1)))
             .max()
             .orElse(0);
+    if (role == NodeRole.CENTRAL) {
+      // A concurrent reclaim deletes the chunks under the node names of a cancelled split.
+      lastNumber = Math.max(lastNumber, Topology.REPLICATION_FACTOR * topology.getNextShardId());
+    }
     List<NodeSpec> nodes = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       String name =
@@ -173,8 +177,10 @@ public final class ChangeExecutor {
               .formatted(observation.topology().version(), directory.getTopologyFile()));
     }
     Step step = change.planStep(observation);
-    if (change instanceof RetireGroup || change instanceof RecoverGroup) {
+    if (change instanceof RetireGroup) {
       step = AuditWait.deferUntilAudited(client, observation.topology(), step);
+    } else if (change instanceof RecoverGroup(String groupName)) {
+      step = AuditWait.amendRecoveryStep(client, observation, groupName, step);
     } else if (change instanceof UpdateSettings) {
       step = LatenessFence.amendStep(observation, step);
     }
