@@ -15,6 +15,7 @@ import com.caravel.adrollup.query.report.GroupOperation;
 import com.caravel.adrollup.query.report.ReportComposer;
 import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.query.session.ProgressOperation;
+import com.caravel.adrollup.query.session.ReadListener;
 import com.caravel.adrollup.query.session.SessionManager;
 import com.caravel.adrollup.query.session.ShardOperation;
 import com.caravel.adrollup.store.StoreSnapshot;
@@ -112,6 +113,16 @@ public final class QueryService {
   /** Lets the bodies of {@link #runQuery}, on any node, call {@code operation} on this node. */
   public void registerOperation(ShardOperation<?, ?> operation) {
     loop.execute(() -> sessions.registerOperation(operation));
+  }
+
+  /** Sets the listener for the reads of this node's replica. */
+  public void setReadListener(ReadListener listener) {
+    loop.execute(() -> sessions.setReadListener(listener));
+  }
+
+  /** Pins this node's replica for one short task, or throws. Call it on the event loop. */
+  public StoreSnapshot pinSnapshot() {
+    return snapshotSupplier.get();
   }
 
   /** While set, coordinators prefer this node's peers. {@link #warmUpEngine} clears it. */

@@ -117,6 +117,12 @@ public interface StoreSnapshot extends ScanSource, AutoCloseable {
   /** Returns the advertisers of all dictionaries, with or without rows. Call it on a worker. */
   Set<Long> listKnownAdvertisers();
 
+  /**
+   * Returns a value that differs between this process's snapshots if their {@link
+   * #listKnownAdvertisers} do. Reads no advertiser.
+   */
+  long computeAdvertiserChecksum();
+
   /** Returns the starts of the UTC days that have flushed raw rows or long-term rollups. */
   Set<Long> listFlushedDays();
 
@@ -124,6 +130,12 @@ public interface StoreSnapshot extends ScanSource, AutoCloseable {
    * Returns the starts of the UTC days before toMs with data, flushed or not. Call it on a worker.
    */
   Set<Long> listDaysBefore(long toMs);
+
+  /**
+   * Returns the starts of the UTC days with data that are not in excludedDays. It reads no row if
+   * those span all unflushed rows. Call it on a worker.
+   */
+  Set<Long> listDaysExcept(Set<Long> excludedDays);
 
   /**
    * Returns the digests that another store's {@link #exportDifference} needs. Call it on a worker.

@@ -27,6 +27,7 @@ record ChangeRoute(
     RepairRecords repairs,
     AdvertiserRecords advertisers,
     ExpiryRecords expiries,
+    ReadRecords reads,
     ResponseMemory responseMemory) {
   private static final long HEAP_BYTES_PER_PAIR = 64;
 
@@ -55,8 +56,12 @@ record ChangeRoute(
                 time -> time.asTimeMs(Zone.UTC)),
             repairs.readTokensByDay(),
             advertisers.readAdvertisers(),
-            expiries.readExpiredData());
+            expiries.readExpiredData(),
+            reads.readLocalData());
     ChangePage page = exchange.awaitResult(feed.listChanges(request));
+    if (page.dependsOnReadData() && !reads.fetchData().equals(request.readData())) {
+      return fetchPage(exchange);
+    }
     return page.rollupFloorMs() != RetentionSettings.NO_FLOOR
             && (advertisers.hasAdvertisersBeyond(request.earlierAdvertisers())
                 || !expiries.fetchExpiredData().equals(request.expiredData()))

@@ -2,6 +2,7 @@ package com.caravel.adrollup.server.export;
 
 import com.caravel.adrollup.export.ExportSettings;
 import com.caravel.adrollup.export.changes.ChangeFeed;
+import com.caravel.adrollup.export.changes.ReadTracker;
 import com.caravel.adrollup.export.raw.RawEventService;
 import com.caravel.adrollup.export.report.AsyncReportService;
 import com.caravel.adrollup.export.spill.SpillDirectory;
@@ -18,6 +19,7 @@ import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.server.query.ReportRequests;
 import com.caravel.adrollup.server.query.ResponseMemory;
 import com.caravel.adrollup.store.StoreStatus;
+import com.caravel.adrollup.transport.EventLoop;
 import java.io.IOException;
 import java.util.List;
 
@@ -56,12 +58,15 @@ public final class ExportFeature implements Feature {
                       expiries.recordExpiry(store, floorMs);
                       return true;
                     }));
+    ReadRecords reads = new ReadRecords(node.getComponent(DocumentStore.class));
+    queries.setReadListener(createReadTracker(node.getEnvironment().loop(), reads));
     ChangeRoute changes =
         new ChangeRoute(
             new ChangeFeed(node.getEnvironment(), queries),
             new RepairRecords(node.getEnvironment(), node.getComponent(DocumentStore.class)),
             new AdvertiserRecords(node.getComponent(DocumentStore.class)),
             expiries,
+            reads,
             responseMemory);
     node.getRouter().addRoute("GET", "/v1/changes", Scope.REPORT, changes::sendPage);
     node.getMetrics()
@@ -78,6 +83,19 @@ public final class ExportFeature implements Feature {
                     "adrollup_report_storage_bytes",
                     "Disk space that asynchronous reports use.",
                     reports.getStoredBytes()));
+  }
+
+  private static ReadTracker createReadTracker(EventLoop loop, ReadRecords reads) {
+    return new ReadTracker(
+        loop,
+        data ->
+            SnapshotOperation.runTask(
+                loop,
+                task -> Thread.ofVirtual().name("read-recorder").start(task),
+                () -> {
+                  reads.addData(data);
+                  return true;
+                }));
   }
 
   private static AsyncReportService createReportService(

@@ -53,7 +53,7 @@ record ChangeCursor(
       sketch.writeTo(target);
       retained.writeTo(target);
       if (formatVersion == FORMAT_VERSION) {
-        Objects.requireNonNullElse(fetchedHours, FetchedHours.of(0, false)).writeTo(target);
+        Objects.requireNonNullElse(fetchedHours, FetchedHours.NONE).writeTo(target);
       }
     }
 

@@ -23,6 +23,7 @@ import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -59,12 +60,14 @@ public final class ChangeFeed {
   private final QueryService queries;
   private final ChangeOperations operations;
   private final ProcessProbe processProbe;
+  private final DivergenceProbe divergenceProbe;
 
   public ChangeFeed(NodeEnvironment environment, QueryService queries) {
     this.environment = environment;
     this.queries = queries;
     operations = new ChangeOperations(environment, queries);
     processProbe = new ProcessProbe(environment);
+    divergenceProbe = new DivergenceProbe(environment, queries);
   }
 
   /** Returns one page. Throws {@code invalid_query} or {@code cursor_expired} for a bad cursor. */
@@ -79,17 +82,23 @@ public final class ChangeFeed {
             query,
             QueryKind.MULTIPLE_CALLS,
             attempt ->
-                readProgress(query, attempt, /* listsAdvertisers= */ true)
+                fetchDivergentCells(cursor)
                     .thenCompose(
-                        progress ->
-                            compareSnapshots(
-                                request,
-                                cursor == null
-                                    ? null
-                                    : cursor.checkCoverage(topology, progress.coverage()),
-                                query,
-                                attempt,
-                                progress)));
+                        divergentCells ->
+                            readProgress(query, attempt, /* listsAdvertisers= */ true)
+                                .thenCompose(
+                                    progress ->
+                                        compareSnapshots(
+                                            request,
+                                            cursor == null
+                                                ? null
+                                                : cursor.checkCoverage(
+                                                    topology, progress.coverage()),
+                                            query,
+                                            attempt,
+                                            progress,
+                                            divergentCells))));
+
     CompletableFuture<ChangePage> page =
         comparison.thenCompose(
             result ->
@@ -97,6 +106,14 @@ public final class ChangeFeed {
                     .thenApply(confirmation -> createPage(result, confirmation, topology, nowMs)));
     var _ = page.whenComplete((_, _) -> comparison.cancel(false));
     return page;
+  }
+
+  /** Precedes the first call, so the snapshots have all rows on which the replicas agree. */
+  private CompletableFuture<BitSet> fetchDivergentCells(@Nullable ChangeCursor cursor) {
+    FetchedHours fetchedHours = cursor == null ? null : cursor.previous().fetchedHours();
+    return cursor == null || fetchedHours == null || fetchedHours.cells().isEmpty()
+        ? CompletableFuture.completedFuture(new BitSet())
+        : divergenceProbe.fetchDivergentCells(cursor.previous().sketch().getCutoffMs());
   }
 
   private CompletableFuture<StoreProgress> readProgress(
@@ -110,7 +127,8 @@ public final class ChangeFeed {
       @Nullable ChangeCursor cursor,
       ReportQuery query,
       QueryAttempt attempt,
-      StoreProgress progress) {
+      StoreProgress progress,
+      BitSet divergentCells) {
     ClusterSession session = attempt.getSession();
     Completeness completeness = attempt.checkCompleteness();
     long pinnedAtMs =
@@ -146,6 +164,7 @@ public final class ChangeFeed {
                             cutoffs,
                             scan.hoursByStart(),
                             sources.resultNow().processChecksum(),
+                            divergentCells,
                             pinnedAtMs)))
         .thenCompose(
             listing ->
@@ -287,7 +306,8 @@ public final class ChangeFeed {
         pairs.hasMore(),
         computePosition(comparison, confirmation),
         comparison.completeness(),
-        comparison.progress().knownAdvertisers());
+        comparison.progress().knownAdvertisers(),
+        comparison.listing().dependsOnReadData());
   }
 
   /**

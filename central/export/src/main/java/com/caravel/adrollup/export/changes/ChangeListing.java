@@ -7,6 +7,7 @@ import com.caravel.adrollup.export.changes.ChangeOperations.StoreProgress;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.SavedTimeScan;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Compares one set of snapshots with a cursor. A pair is listed if it has a row that was saved at
  * or after the cursor's cutoff. An hour is <em>altered</em> if its earlier rows no longer match the
  * cursor's sketch, as after a wrong clock or a repair; all its advertisers are then listed. So are
- * those of the {@link FetchedHours} after a central process has ended.
+ * those of the {@link FetchedHours} after a central process has ended. An hour stays among the
+ * fetched ones until all replicas agree on it.
  */
 final class ChangeListing {
   static final long HOUR_MS = Duration.ofHours(1).toMillis();
@@ -47,6 +49,11 @@ final class ChangeListing {
   private final Set<Long> knownAdvertisers;
   private final OptionalInt processChecksum;
 
+  /**
+   * The fetched hours of the cursor in which replicas differed before the snapshots were pinned.
+   */
+  private final FetchedHours divergentHours;
+
   /** The days that have data, or had some at the cursor or since. */
   private final NavigableSet<Long> candidateDays = new TreeSet<>();
 
@@ -63,6 +70,7 @@ final class ChangeListing {
       Cutoffs cutoffs,
       Map<Long, SavedTimeScan.Hour> scannedHours,
       OptionalInt processChecksum,
+      BitSet divergentCells,
       long nowMs) {
     this.request = request;
     this.processChecksum = processChecksum;
@@ -87,7 +95,14 @@ final class ChangeListing {
             : requestCursor;
     purgedAdvertisers = cursor.previous().retained().findPurgedSince(retention);
 
+    divergentHours =
+        Objects.requireNonNullElse(cursor.previous().fetchedHours(), FetchedHours.NONE)
+            .retainCells(divergentCells);
+
     candidateDays.addAll(days);
+    request.readData().dayStartsMs().stream()
+        .filter(day -> day >= cursor.previous().retained().rollupFloorMs())
+        .forEach(candidateDays::add);
     request.expiredData().dayStartsMs().stream()
         .filter(day -> cursor.previous().retained().hasExpiredSince(day, retention))
         .forEach(candidateDays::add);
@@ -126,7 +141,10 @@ final class ChangeListing {
     NavigableMap<Long, NavigableSet<Long>> advertisersByHour = new TreeMap<>();
     List<Long> known =
         Stream.of(
-                knownAdvertisers, request.earlierAdvertisers(), request.expiredData().advertisers())
+                knownAdvertisers,
+                request.earlierAdvertisers(),
+                request.expiredData().advertisers(),
+                request.readData().advertisers())
             .flatMap(Set::stream)
             .distinct()
             .filter(request.advertiserFilter())
@@ -167,12 +185,40 @@ final class ChangeListing {
             isRetentionListed
                 ? firstPage.retained()
                 : cursor.previous().retained().withDays(candidateDays),
-            fetchedHours == null
-                ? null
-                : fetchedHours.withHours(pairs.advertisersByHour().keySet(), sketch));
+            fetchedHours == null ? null : addFetchedHours(fetchedHours, pairs, sketch));
     return pairs.hasMore()
         ? new ChangeCursor(nowMs, groups, cursor.previous(), next, pairs.endMs())
         : new ChangeCursor(nowMs, groups, next, null, 0);
+  }
+
+  /** Returns whether the page or its cursor may concern days that no store has. */
+  boolean dependsOnReadData() {
+    FetchedHours fetchedHours = cursor.previous().fetchedHours();
+    return request.cursor() != null
+        && fetchedHours != null
+        && (fetchedHours.haveProcessesChanged(processChecksum)
+            || (fetchedHours.includesAllHours() && !divergentHours.includesAllHours()));
+  }
+
+  private FetchedHours addFetchedHours(FetchedHours earlierPages, Pairs pairs, HourSketch sketch) {
+    if (divergentHours.includesAllHours()) {
+      return FetchedHours.of(earlierPages.processChecksum(), /* includesAllHours= */ true);
+    }
+    // An altered hour without pairs may still have rows on another replica.
+    return earlierPages.withHours(
+        candidateHours.headSet(pairs.endMs()).stream()
+            .filter(
+                hour ->
+                    pairs.advertisersByHour().containsKey(hour)
+                        || alteredHours.contains(hour)
+                        || divergentHours.includesHour(hour, cursor.previous().sketch()))
+            .toList(),
+        sketch);
+  }
+
+  private boolean mayHaveLostProcess() {
+    FetchedHours fetchedHours = cursor.previous().fetchedHours();
+    return fetchedHours == null || fetchedHours.haveProcessesChanged(processChecksum);
   }
 
   private boolean mayHaveLostRows(long hour) {
@@ -193,9 +239,9 @@ final class ChangeListing {
     }
     // Expiry, crashes and repairs can remove an advertiser's last row of the hour.
     if (cursor.previous().retained().hasExpiredSince(hour, retention)
-        || mayHaveLostRows(hour)
         || (alteredHours.contains(hour)
-            && request.repairTokensByDay().containsKey(hour - Math.floorMod(hour, DAY_MS)))) {
+            && (mayHaveLostProcess()
+                || request.repairTokensByDay().containsKey(hour - Math.floorMod(hour, DAY_MS))))) {
       advertisers.addAll(known);
     }
     advertisers.removeIf(retention::isPurged);

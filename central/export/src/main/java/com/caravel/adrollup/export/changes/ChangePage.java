@@ -17,6 +17,7 @@ import java.util.Set;
  * @param position the log batches that a query for the pairs must include
  * @param knownAdvertisers all advertisers of the stores, for {@link
  *     ChangeRequest#earlierAdvertisers}; not for the client
+ * @param dependsOnReadData whether an outdated {@link ChangeRequest#readData} can cause an omission
  */
 public record ChangePage(
     NavigableMap<Long, NavigableSet<Long>> advertisersByHour,
@@ -27,4 +28,5 @@ public record ChangePage(
     boolean hasMore,
     LogPosition position,
     Completeness completeness,
-    Set<Long> knownAdvertisers) {}
+    Set<Long> knownAdvertisers,
+    boolean dependsOnReadData) {}

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param earlierAdvertisers the {@link ChangePage#knownAdvertisers} of all earlier pages, because a
  *     store forgets an advertiser whose data has expired
  * @param expiredData what replicas recorded before expiring it, which no earlier page may have seen
+ * @param readData what replicas recorded before queries read it, which a crash may have removed
  */
 public record ChangeRequest(
     @Nullable String cursor,
@@ -25,4 +26,5 @@ public record ChangeRequest(
     CompletenessRequirement requirement,
     Map<Long, Long> repairTokensByDay,
     Set<Long> earlierAdvertisers,
-    ExpiredData expiredData) {}
+    ExpiredData expiredData,
+    ReadData readData) {}

@@ -17,6 +17,8 @@ import java.util.OptionalInt;
 record FetchedHours(int processChecksum, BitSet cells) {
   private static final int CELL_BYTES = HourSketch.CELL_COUNT / Byte.SIZE;
 
+  static final FetchedHours NONE = new FetchedHours(0, new BitSet());
+
   static FetchedHours of(int processChecksum, boolean includesAllHours) {
     BitSet cells = new BitSet();
     cells.set(0, HourSketch.CELL_COUNT, includesAllHours);
@@ -40,9 +42,26 @@ record FetchedHours(int processChecksum, BitSet cells) {
     return new FetchedHours(processChecksum, allCells);
   }
 
+  FetchedHours retainCells(BitSet retainedCells) {
+    BitSet commonCells = (BitSet) cells.clone();
+    commonCells.and(retainedCells);
+    return new FetchedHours(processChecksum, commonCells);
+  }
+
+  boolean haveProcessesChanged(OptionalInt currentChecksum) {
+    return !currentChecksum.equals(OptionalInt.of(processChecksum));
+  }
+
+  boolean includesAllHours() {
+    return cells.cardinality() == HourSketch.CELL_COUNT;
+  }
+
+  boolean includesHour(long hourStartMs, HourSketch sketch) {
+    return sketch.listCells(hourStartMs).allMatch(cells::get);
+  }
+
   /** Returns whether the client may have fetched rows of the hour that no longer exist. */
   boolean mayHaveLostRows(long hourStartMs, HourSketch sketch, OptionalInt currentChecksum) {
-    return !currentChecksum.equals(OptionalInt.of(processChecksum))
-        && sketch.listCells(hourStartMs).allMatch(cells::get);
+    return haveProcessesChanged(currentChecksum) && includesHour(hourStartMs, sketch);
   }
 }

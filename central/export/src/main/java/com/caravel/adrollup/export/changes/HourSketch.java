@@ -21,6 +21,7 @@ final class HourSketch {
   private static final int FIRST_RUN_CELL = FIRST_DAY_CELL + DAY_CELL_COUNT;
 
   static final int CELL_COUNT = FIRST_RUN_CELL + RUN_CELL_COUNT;
+  static final int ENCODED_BYTES = Long.BYTES * (1 + CELL_COUNT);
 
   /** Any constant but 0, which is the sum of no rows. */
   private static final long INVALID_SUM = 1;
@@ -70,6 +71,10 @@ final class HourSketch {
   /** Returns whether the hour may have another digest in other, which has the same cutoff. */
   boolean mayDiffer(long hourStartMs, HourSketch other) {
     return listCells(hourStartMs).allMatch(index -> cells[index] != other.cells[index]);
+  }
+
+  IntStream listDifferingCells(HourSketch other) {
+    return IntStream.range(0, CELL_COUNT).filter(index -> cells[index] != other.cells[index]);
   }
 
   boolean isRecent(long hourStartMs) {

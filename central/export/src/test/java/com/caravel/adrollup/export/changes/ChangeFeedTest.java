@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.export.StoreCluster;
+import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.LogPosition;
 import com.caravel.adrollup.model.coverage.PositionCodec;
@@ -21,6 +22,7 @@ import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.SavedTimeScan;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSnapshot;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,11 +53,12 @@ class ChangeFeedTest {
     }
   }
 
+  private ReadData readData = ReadData.NONE;
   private final StoreCluster cluster =
       new StoreCluster(3, Settings.DEFAULTS.with("max_fan_out", "2"), EVENTS);
   private final List<ChangeFeed> feeds =
       cluster.getNodes().stream()
-          .map(node -> new ChangeFeed(node.environment(), node.queries()))
+          .map(this::createFeed)
           .collect(Collectors.toCollection(ArrayList::new));
   private final Map<Long, Long> repairTokens = new HashMap<>();
   private final Set<Long> earlierAdvertisers = new HashSet<>();
@@ -169,17 +172,76 @@ class ChangeFeedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No cursor and no store knows the day of the event",
-      withExceptions = AssertionError.class)
   void listsADayThatOnlyTheFirstLoadSaw() {
     Event event =
         Event.builder("unacknowledged", START_MS - 100 * DAY_MS, EventType.CLICK, 1).build();
+    int hourCount = fetchHourCount(1);
     saveEvents(List.of(event), cluster.simulation.getTimeMs());
+    assertThat(fetchHourCount(1)).isEqualTo(hourCount + 1);
 
     restartNodes();
 
     assertThat(listChanges()).contains(Pair.of(event));
+  }
+
+  @Test
+  void listsAnAdvertiserThatOnlyTheFirstLoadSaw() {
+    Event event = Event.builder("unacknowledged", START_MS, EventType.CLICK, 77).build();
+    assertThat(fetchHourCount(77)).isZero();
+    saveEvents(List.of(event), cluster.simulation.getTimeMs());
+    assertThat(fetchHourCount(77)).isOne();
+
+    restartNodes();
+
+    assertThat(listChanges()).contains(Pair.of(event));
+    assertThat(listChanges()).isEmpty();
+  }
+
+  @Test
+  void listsAnAdvertiserWhoseOnlyRowDisappearsAfterFurtherListings() {
+    Event event = Event.builder("unacknowledged", START_MS, EventType.CLICK, 77).build();
+    saveEvents(List.of(event), cluster.simulation.getTimeMs());
+    assertThat(listChanges()).containsExactly(Pair.of(event));
+    assertThat(listChanges()).isEmpty();
+
+    restartNodes();
+
+    assertThat(fetchHourCount(77)).isZero();
+    assertThat(listChanges()).contains(Pair.of(event));
+    assertThat(listChanges()).isEmpty();
+  }
+
+  @Test
+  void listsARowThatOnlyAnotherReplicaHadDuringThePreviousListing() {
+    Event event = Event.builder("unacknowledged", START_MS, EventType.CLICK, 1).build();
+    StoreCluster.Node replica = cluster.getNode("central-9");
+    // Coordinators avoid this replica, from which the first load may have read the event.
+    replica.queries().setWarmingUp(true);
+    advanceWatermarks(3_000);
+    cluster.simulation.await(
+        replica.store().fold(List.of(EventBatch.of(List.of(event))), Coverage.EMPTY, Map.of()));
+    assertThat(listChanges()).isEmpty();
+
+    restartNodes();
+
+    assertThat(listChanges())
+        .contains(Pair.of(event))
+        .allMatch(pair -> pair.hourStartMs() == START_MS);
+    assertThat(listChanges()).isEmpty();
+  }
+
+  @Test
+  void answersQueriesIfRecordingTheirReadsFailsOrStalls() {
+    List<StoreCluster.Node> nodes = List.copyOf(cluster.getNodes());
+    for (int index = 0; index < nodes.size(); index++) {
+      CompletableFuture<?> write =
+          index % 3 == 0
+              ? CompletableFuture.failedFuture(new IOException("No space left on device"))
+              : new CompletableFuture<>();
+      setReadWriter(nodes.get(index), _ -> write);
+    }
+
+    assertThat(fetchHourCount(1)).isPositive();
   }
 
   @Test
@@ -362,14 +424,39 @@ class ChangeFeedTest {
     advanceWatermarks(3_000);
   }
 
+  private ChangeFeed createFeed(StoreCluster.Node node) {
+    setReadWriter(
+        node,
+        data -> {
+          readData = readData.union(data);
+          return CompletableFuture.completedFuture(true);
+        });
+    return new ChangeFeed(node.environment(), node.queries());
+  }
+
+  private static void setReadWriter(
+      StoreCluster.Node node, Function<ReadData, CompletableFuture<?>> writer) {
+    node.queries().setReadListener(new ReadTracker(node.environment().loop(), writer));
+  }
+
+  /** Queries advertiser with the position of the last page, as a copy does. */
+  private int fetchHourCount(long advertiser) {
+    return cluster
+        .executeQuery(
+            StoreCluster.createQuery(
+                "'advertiser': %d, 'group_by': ['hour'], 'min_watermark': '%s'"
+                    .formatted(advertiser, PositionCodec.encodePosition(lastPage.position()))))
+        .rows()
+        .size();
+  }
+
   private void restartNodes() {
     List<String> nodeNames =
         cluster.getNodes().stream().map(node -> node.environment().nodeName()).toList();
     nodeNames.forEach(name -> cluster.simulation.getMachine(name).kill());
     feeds.clear();
     for (String nodeName : nodeNames) {
-      StoreCluster.Node node = cluster.startNode(nodeName);
-      feeds.add(new ChangeFeed(node.environment(), node.queries()));
+      feeds.add(createFeed(cluster.startNode(nodeName)));
     }
   }
 
@@ -417,7 +504,8 @@ class ChangeFeedTest {
                     CompletenessRequirement.NONE,
                     repairTokens,
                     earlierAdvertisers,
-                    expiredData));
+                    expiredData,
+                    readData));
     while (!page.isDone()) {
       advanceWatermarks(100);
     }

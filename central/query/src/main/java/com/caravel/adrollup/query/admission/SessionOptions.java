@@ -2,9 +2,11 @@ package com.caravel.adrollup.query.admission;
 
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.LogPosition;
+import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.Topology;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,13 @@ public record SessionOptions(
     long timeoutMs,
     Striping striping) {
   public static final long NO_COST_LIMIT = Long.MAX_VALUE;
+
+  /** Works like {@link CompletenessRequirement#hasPosition}. */
+  public boolean hasPosition() {
+    LogPosition position =
+        new LogPosition(minPosition, Objects.requireNonNullElse(minAdditions, List.of()));
+    return new CompletenessRequirement(false, false, minWatermarkMs, position).hasPosition();
+  }
 
   /** Returns the batches for which the replica on nodeName waits. */
   public Coverage getRequiredCoverage(Topology topology, String nodeName) {

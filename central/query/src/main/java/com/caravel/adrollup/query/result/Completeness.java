@@ -141,7 +141,9 @@ public record Completeness(
    */
   public void checkRequirement(CompletenessRequirement requirement, long toMs) {
     Long minWatermarkMs = requirement.minWatermarkMs();
-    if (minWatermarkMs != null && isBefore(watermark, minWatermarkMs)) {
+    if (minWatermarkMs != null
+        && !requirement.hasPosition()
+        && isBefore(watermark, minWatermarkMs)) {
       throw createWatermarkError(minWatermarkMs, findSitesBefore(minWatermarkMs));
     }
     if (requirement.requireComplete() && status != Status.COMPLETE) {

@@ -43,6 +43,10 @@ public final class SessionManager {
     server.registerOperation(operation);
   }
 
+  public void setReadListener(ReadListener listener) {
+    server.setReadListener(listener);
+  }
+
   /** Opens a session over the whole hash space. The caller must close it. */
   public ClusterSession openSession(SessionOptions options) {
     List<Shard> shards = selectShards(environment.topology());

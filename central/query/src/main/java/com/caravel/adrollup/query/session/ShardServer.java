@@ -49,6 +49,7 @@ final class ShardServer {
   private final Map<Long, ShardSession> sessionsById = new LinkedHashMap<>();
   private final Map<Long, Integer> sessionCountByFlow = new HashMap<>();
   private final BusyFlows busyFlows;
+  private ReadListener readListener = ReadListener.NONE;
   private boolean expiryScheduled;
 
   ShardServer(
@@ -79,6 +80,10 @@ final class ShardServer {
           closeSession(request.body().sessionId());
           return CompletableFuture.completedFuture(Empty.MESSAGE);
         });
+  }
+
+  void setReadListener(ReadListener listener) {
+    readListener = listener;
   }
 
   void registerOperation(ShardOperation<?, ?> operation) {
@@ -269,7 +274,12 @@ final class ShardServer {
           ShardProtocol.RETRY_AFTER_MS);
     }
     return new SnapshotSource(
-        environment, snapshotSupplier, admission, request.stripe(), request.options());
+        environment,
+        snapshotSupplier,
+        readListener,
+        admission,
+        request.stripe(),
+        request.options());
   }
 
   private ShardSession getSession(long sessionId, long snapshotId) {

@@ -28,6 +28,7 @@ final class SnapshotSource implements SessionSource {
 
   private final NodeEnvironment environment;
   private final Supplier<StoreSnapshot> snapshotSupplier;
+  private final ReadListener readListener;
   private final SessionAdmission admission;
   private final SessionOptions options;
   private final DayStripe stripe;
@@ -44,10 +45,12 @@ final class SnapshotSource implements SessionSource {
   SnapshotSource(
       NodeEnvironment environment,
       Supplier<StoreSnapshot> snapshotSupplier,
+      ReadListener readListener,
       AdmissionController admission,
       DayStripe stripe,
       SessionOptions options) {
     this.stripe = stripe;
+    this.readListener = readListener;
     this.environment = environment;
     this.snapshotSupplier = snapshotSupplier;
     this.admission = new SessionAdmission(environment, admission, options, this::abortCalls);
@@ -170,11 +173,29 @@ final class SnapshotSource implements SessionSource {
                     } else if (cancellation.isCancelled()) {
                       retained.close();
                     } else if (checkRequirement(retained, deadlineMs)) {
-                      watermarks = List.of(readWatermarks(retained));
-                      pinnedSnapshot.complete(retained);
+                      prepareRead(retained);
                     }
                   });
     }
+  }
+
+  private void prepareRead(StoreSnapshot snapshot) {
+    SnapshotWatermarks snapshotWatermarks = readWatermarks(snapshot);
+    var _ =
+        (options.hasPosition() ? readListener : ReadListener.NONE)
+            .prepareRead(snapshot)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    snapshot.close();
+                    pinnedSnapshot.completeExceptionally(Futures.unwrap(failure));
+                  } else if (cancellation.isCancelled()) {
+                    snapshot.close();
+                  } else {
+                    watermarks = List.of(snapshotWatermarks);
+                    pinnedSnapshot.complete(snapshot);
+                  }
+                });
   }
 
   private SnapshotWatermarks readWatermarks(StoreSnapshot snapshot) {

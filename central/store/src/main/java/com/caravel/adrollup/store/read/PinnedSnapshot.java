@@ -27,6 +27,7 @@ import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.StoreView;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -38,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link StoreSnapshot} that owns one reference to its view's version. */
@@ -197,16 +199,31 @@ public final class PinnedSnapshot implements StoreSnapshot {
     return advertisers;
   }
 
-  @Override
-  public Set<Long> listKnownAdvertisers() {
+  private List<StoreDictionary> listDictionaries() {
     List<StoreDictionary> dictionaries = new ArrayList<>();
     view.version()
         .getContents()
         .dictionaries()
         .forEach(file -> dictionaries.add(file.dictionary()));
     view.listMemtables().forEach(memtable -> dictionaries.add(memtable.getDictionary()));
+    return dictionaries;
+  }
+
+  @Override
+  public long computeAdvertiserChecksum() {
+    // Dictionaries only grow, so an instance and its value count determine its advertisers.
+    return listDictionaries().stream()
+        .mapToLong(
+            dictionary ->
+                (1L + System.identityHashCode(dictionary))
+                    * dictionary.getValueCount(Dimension.ADVERTISER))
+        .sum();
+  }
+
+  @Override
+  public Set<Long> listKnownAdvertisers() {
     Set<Long> advertisers = new HashSet<>();
-    for (StoreDictionary dictionary : dictionaries) {
+    for (StoreDictionary dictionary : listDictionaries()) {
       for (int code = 0; code < dictionary.getValueCount(Dimension.ADVERTISER); code++) {
         advertisers.add(dictionary.getLong(Dimension.ADVERTISER, code));
       }
@@ -226,6 +243,24 @@ public final class PinnedSnapshot implements StoreSnapshot {
     Set<Long> days = new HashSet<>(listFlushedDays());
     digests.getDigests().forEach(digest -> days.add(Grain.DAY.getCellStart(digest.hourStartMs())));
     days.removeIf(day -> day >= toMs);
+    return days;
+  }
+
+  @Override
+  public Set<Long> listDaysExcept(Set<Long> excludedDays) {
+    boolean excludesUnflushedRows =
+        view.listMemtables().stream()
+            .filter(memtable -> memtable.getRowCount() > 0)
+            .flatMapToLong(
+                memtable ->
+                    LongStream.iterate(
+                        Grain.DAY.getCellStart(memtable.getMinTimeMs()),
+                        day -> memtable.overlapsRange(day, Long.MAX_VALUE),
+                        day -> day + Duration.ofDays(1).toMillis()))
+            .allMatch(excludedDays::contains);
+    Set<Long> days =
+        new HashSet<>(excludesUnflushedRows ? listFlushedDays() : listDaysBefore(Long.MAX_VALUE));
+    days.removeAll(excludedDays);
     return days;
   }
 

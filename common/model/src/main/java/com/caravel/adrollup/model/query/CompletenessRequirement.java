@@ -20,6 +20,11 @@ public record CompletenessRequirement(
   public static final CompletenessRequirement NONE =
       new CompletenessRequirement(false, false, null);
 
+  /**
+   * The minWatermarkMs that distinguishes an empty log position from none. Every answer meets it.
+   */
+  public static final Long EMPTY_POSITION_MS = Long.MIN_VALUE;
+
   public CompletenessRequirement(
       boolean requireComplete, boolean requireClosed, @Nullable Long minWatermarkMs) {
     this(requireComplete, requireClosed, minWatermarkMs, LogPosition.EMPTY);
@@ -34,7 +39,16 @@ public record CompletenessRequirement(
     LogPosition position = value.findPosition();
     return position == null
         ? new CompletenessRequirement(requireComplete, requireClosed, timeParser.applyAsLong(value))
-        : new CompletenessRequirement(requireComplete, requireClosed, null, position);
+        : new CompletenessRequirement(
+            requireComplete,
+            requireClosed,
+            position.equals(LogPosition.EMPTY) ? EMPTY_POSITION_MS : null,
+            position);
+  }
+
+  /** Returns whether the request's {@code min_watermark} is a log position, even an empty one. */
+  public boolean hasPosition() {
+    return EMPTY_POSITION_MS.equals(minWatermarkMs) || !minPosition.equals(LogPosition.EMPTY);
   }
 
   /** Returns whether replicas may wait for events before they answer. */

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.model.query;
 
 import com.caravel.adrollup.model.Json;
-import com.caravel.adrollup.model.coverage.LogPosition;
 import com.caravel.adrollup.model.coverage.PositionCodec;
 import com.caravel.adrollup.model.event.EventType;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -64,11 +63,10 @@ public final class ReportQueryWriter {
       options.advertisers().forEach(request.putArray("advertiser")::add);
     }
     writeFlag("integers_as_strings", options.integersAsStrings(), request);
-    if (!options.requirement().minPosition().equals(LogPosition.EMPTY)) {
+    if (options.requirement().hasPosition()) {
       request.put(
           "min_watermark", PositionCodec.encodePosition(options.requirement().minPosition()));
-    }
-    if (options.requirement().minWatermarkMs() != null) {
+    } else if (options.requirement().minWatermarkMs() != null) {
       writeTime("min_watermark", options.requirement().minWatermarkMs(), request);
     }
     TimeRange comparisonRange = options.comparisonRange();

@@ -6,6 +6,7 @@ import com.caravel.adrollup.export.changes.ChangeFeed;
 import com.caravel.adrollup.export.changes.ChangePage;
 import com.caravel.adrollup.export.changes.ChangeRequest;
 import com.caravel.adrollup.export.changes.ExpiredData;
+import com.caravel.adrollup.export.changes.ReadData;
 import com.caravel.adrollup.model.coverage.LogPosition;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
@@ -102,7 +103,8 @@ final class SimulatedWarehouse {
             CompletenessRequirement.NONE,
             Map.of(),
             Set.of(),
-            ExpiredData.NONE);
+            ExpiredData.NONE,
+            ReadData.NONE);
     CompletableFuture<Runnable> update =
         feed.listChanges(request)
             .thenCompose(
