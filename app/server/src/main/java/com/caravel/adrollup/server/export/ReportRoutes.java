@@ -38,7 +38,6 @@ final class ReportRoutes {
   private static final int DEFAULT_PAGE_ROWS = 1_000;
   private static final int MAX_PAGE_ROWS = 50_000;
   private static final long TEXT_DOWNLOAD_BYTES = 128 << 10;
-  private static final long BINARY_DOWNLOAD_BYTES = 32 << 20;
   private static final Pattern CURSOR_PATTERN = Pattern.compile("([0-9a-f]{16})-(\\d{1,18})");
   private static final Map<String, ExportFormat> FORMATS_BY_NAME =
       FieldNames.indexByName(List.of(ExportFormat.values()), ExportFormat::getExtension);
@@ -135,7 +134,7 @@ final class ReportRoutes {
       responseMemory.sendResponse(
           exchange,
           AsyncReportService.estimateReadBytes(status)
-              + (isBinary ? BINARY_DOWNLOAD_BYTES : TEXT_DOWNLOAD_BYTES),
+              + (isBinary ? ExportFormat.BUFFER_HEAP_BYTES : TEXT_DOWNLOAD_BYTES),
           format.getContentType(),
           output ->
               writeRows(
@@ -148,12 +147,12 @@ final class ReportRoutes {
     ReportQuery layout = status.descriptor().parseLayout();
     List<Long> nameIndex = status.requireResult(null).nameIndex();
     if (nameIndex == null) {
-      return requests.openNames(layout);
+      return requests.openNames(exchange, layout);
     }
     RunNames source =
         new RunNames(
             nameIndex, blockIndex -> exchange.awaitResult(service.readNames(status, blockIndex)));
-    return new CatalogNames(source, layout, responseMemory);
+    return new CatalogNames(source, layout, responseMemory, exchange.getPrincipal());
   }
 
   /** Writes the rows [startRow, endRow) with one block in memory at a time, and finishes writer. */

@@ -7,6 +7,7 @@ import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.output.ReportNames;
 import com.caravel.adrollup.query.output.RowWriter;
 import com.caravel.adrollup.query.result.ReportRow;
+import com.caravel.adrollup.server.auth.Principal;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -60,13 +61,17 @@ public final class CatalogNames implements ReportNames, AutoCloseable {
 
   /** Takes the names for query from the entries of advertisers. */
   CatalogNames(
-      AdvertiserCatalog catalog, List<Long> advertisers, ReportQuery query, ResponseMemory memory) {
-    this(createSource(catalog, advertisers, query), query, memory);
+      AdvertiserCatalog catalog,
+      List<Long> advertisers,
+      ReportQuery query,
+      ResponseMemory memory,
+      Principal caller) {
+    this(createSource(catalog, advertisers, query), query, memory, caller);
   }
 
-  public CatalogNames(Source source, ReportQuery query, ResponseMemory memory) {
+  public CatalogNames(Source source, ReportQuery query, ResponseMemory memory, Principal caller) {
     this.source = source;
-    reservation = memory.createReservation();
+    reservation = memory.createReservation(caller);
     maxBytes = memory.getFairShareBytes();
     advertiserIndex = query.groupBy().indexOf(new DimensionKey(Dimension.ADVERTISER));
     keyIndexes = findKeyIndexes(query);

@@ -69,10 +69,11 @@ public final class QueryRoutes {
         requests.parseReport(exchange, readRequest(exchange, ReportRequests.ALLOW_PARTIAL));
     boolean allowsPartial = ReportRequests.allowsPartial(exchange);
     boolean isJson = exchange.selectMediaType(JSON, CSV).equals(JSON);
-    try (CatalogNames names = requests.openNames(query)) {
+    try (CatalogNames names = requests.openNames(exchange, query)) {
       Report report =
           exchange.awaitResult(
-              service.execute(query, !responseMemory.hasCapacity(query.advertiser())));
+              service.execute(
+                  query, !responseMemory.hasCapacity(exchange.getPrincipal(), query.advertiser())));
       ReportMetadata metadata = ReportMetadata.of(report, names, allowsPartial);
       if (!isJson) {
         ReportHeaders.createHeaders(metadata).forEach(exchange::setHeader);

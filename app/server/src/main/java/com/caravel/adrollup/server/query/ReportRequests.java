@@ -98,8 +98,10 @@ public final class ReportRequests {
   }
 
   /** Returns the names for {@code query}, whose advertisers the caller has checked. */
-  public CatalogNames openNames(ReportQuery query) throws IOException, InterruptedException {
-    return new CatalogNames(catalog, listAdvertisers(query), query, responseMemory);
+  public CatalogNames openNames(Exchange exchange, ReportQuery query)
+      throws IOException, InterruptedException {
+    return new CatalogNames(
+        catalog, listAdvertisers(query), query, responseMemory, exchange.getPrincipal());
   }
 
   /** Returns the source of {@link #openNames}, which visits advertisers in ascending order. */

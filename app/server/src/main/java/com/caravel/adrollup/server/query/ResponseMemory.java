@@ -3,14 +3,21 @@ package com.caravel.adrollup.server.query;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.query.admission.AdmissionQueue;
 import com.caravel.adrollup.query.admission.FlowKeys;
+import com.caravel.adrollup.server.auth.Principal;
 import com.caravel.adrollup.server.http.Exchange;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds the memory and CPU of large responses that clients are still receiving. Thread-safe. */
+/**
+ * Bounds the memory and CPU of large responses that clients are still receiving. One caller may
+ * fill the capacity, but takes at most half of it from the others, so its stalled downloads cannot
+ * exclude them. The total can therefore reach 1.5 times the capacity. Thread-safe.
+ */
 public final class ResponseMemory {
   /** The connection limit bounds smaller responses, so slow downloads never cause their refusal. */
   private static final long MIN_COUNTED_BYTES = 256 << 10;
@@ -19,18 +26,32 @@ public final class ResponseMemory {
   private final Semaphore encodingPermits =
       new Semaphore(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4), true);
   private final Map<Long, Long> reportBytesByFlow = new ConcurrentHashMap<>();
-  private long reservedBytes;
+  private final Map<Caller, Long> reservedBytesByCaller = new HashMap<>();
+
+  /** The tokens of the same advertisers are one caller, and each other token is one. */
+  private record Caller(Set<Long> advertisers, String subject, String tokenId) {
+    static Caller of(Principal principal) {
+      return principal.advertisers().isEmpty()
+          ? new Caller(Set.of(), principal.subject(), principal.tokenId())
+          : new Caller(principal.advertisers(), "", "");
+    }
+  }
 
   /** The memory of one response, which grows until it is closed. Not thread-safe. */
   final class Reservation implements AutoCloseable {
+    private final Caller caller;
     private long countedBytes;
+
+    private Reservation(Caller caller) {
+      this.caller = caller;
+    }
 
     /** Returns whether the response may hold {@code byteCount} bytes in all. */
     boolean tryGrow(long byteCount) {
       if (byteCount > getUsableBytes()) {
         // The largest response leaves memory for its own names, which have another reservation.
         long targetBytes = Math.min(byteCount, capacityBytes - getFairShareBytes());
-        if (!tryAddReservation(targetBytes - countedBytes)) {
+        if (!tryAddReservation(caller, targetBytes - countedBytes)) {
           return false;
         }
         countedBytes = targetBytes;
@@ -44,7 +65,7 @@ public final class ResponseMemory {
 
     @Override
     public void close() {
-      var _ = tryAddReservation(-countedBytes);
+      releaseBytes(caller, countedBytes);
       countedBytes = 0;
     }
   }
@@ -60,7 +81,7 @@ public final class ResponseMemory {
   public void sendResponse(
       Exchange exchange, long byteCount, String contentType, Exchange.BodyWriter writer)
       throws IOException, InterruptedException {
-    try (Reservation reservation = createReservation()) {
+    try (Reservation reservation = createReservation(exchange.getPrincipal())) {
       if (!reservation.tryGrow(byteCount)) {
         throw createOverloadError();
       }
@@ -68,8 +89,8 @@ public final class ResponseMemory {
     }
   }
 
-  Reservation createReservation() {
-    return new Reservation();
+  Reservation createReservation(Principal principal) {
+    return new Reservation(Caller.of(principal));
   }
 
   /** Returns what the reports of one advertiser, or the names of one response, may hold. */
@@ -85,8 +106,8 @@ public final class ResponseMemory {
    * Returns whether {@code advertiser} may start a query whose result may be large. The margin is
    * for the running queries, so that none is refused after its work.
    */
-  synchronized boolean hasCapacity(@Nullable Long advertiser) {
-    return reservedBytes < capacityBytes / 2
+  synchronized boolean hasCapacity(Principal principal, @Nullable Long advertiser) {
+    return countUnavailableBytes(Caller.of(principal)) <= capacityBytes / 2
         && reportBytesByFlow.getOrDefault(FlowKeys.getAdvertiserKey(advertiser), 0L)
             < getFairShareBytes();
   }
@@ -120,11 +141,26 @@ public final class ResponseMemory {
     }
   }
 
-  private synchronized boolean tryAddReservation(long byteCount) {
-    if (reservedBytes + byteCount > capacityBytes) {
+  private synchronized boolean tryAddReservation(Caller caller, long byteCount) {
+    if (countUnavailableBytes(caller) + byteCount > capacityBytes) {
       return false;
     }
-    reservedBytes += byteCount;
+    reservedBytesByCaller.merge(caller, byteCount, Long::sum);
     return true;
+  }
+
+  private synchronized void releaseBytes(Caller caller, long byteCount) {
+    reservedBytesByCaller.computeIfPresent(
+        caller, (_, bytes) -> bytes == byteCount ? null : bytes - byteCount);
+  }
+
+  private synchronized long countUnavailableBytes(Caller caller) {
+    return reservedBytesByCaller.entrySet().stream()
+        .mapToLong(
+            entry ->
+                entry.getKey().equals(caller)
+                    ? entry.getValue()
+                    : Math.min(entry.getValue(), capacityBytes / 2))
+        .sum();
   }
 }

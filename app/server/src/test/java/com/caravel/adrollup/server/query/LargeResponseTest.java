@@ -13,6 +13,7 @@ import com.caravel.adrollup.query.output.ReportMetadata;
 import com.caravel.adrollup.query.output.RowWriter;
 import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.server.TestCluster;
+import com.caravel.adrollup.server.auth.Principal;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.billing.BillingCluster;
 import com.caravel.adrollup.server.node.NodeContext;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -57,6 +59,8 @@ class LargeResponseTest {
           List.of("clicks"),
           "names",
           true);
+
+  private static final Principal CALLER = createPrincipal("first", Set.of(1L));
 
   private static BillingCluster cluster;
 
@@ -107,9 +111,30 @@ class LargeResponseTest {
   void responseThatExceedsTheBudgetLeavesMemoryForItsNames() {
     ResponseMemory memory = new ResponseMemory(30 << 20);
 
-    assertThat(memory.createReservation().tryGrow(34 << 20)).isTrue();
-    assertThat(memory.createReservation().tryGrow(memory.getFairShareBytes())).isTrue();
-    assertThat(memory.createReservation().tryGrow(1 << 20)).isFalse();
+    assertThat(memory.createReservation(CALLER).tryGrow(34 << 20)).isTrue();
+    assertThat(memory.createReservation(CALLER).tryGrow(memory.getFairShareBytes())).isTrue();
+    assertThat(memory.createReservation(CALLER).tryGrow(1 << 20)).isFalse();
+  }
+
+  @Test
+  void callerThatFillsTheBudgetLeavesHalfOfItToOthers() {
+    ResponseMemory memory = new ResponseMemory(32 << 20);
+    ResponseMemory.Reservation first = memory.createReservation(CALLER);
+    assertThat(first.tryGrow(8 << 20)).isTrue();
+    assertThat(memory.createReservation(CALLER).tryGrow(24 << 20)).isTrue();
+    Principal other = createPrincipal("other", Set.of(2L));
+    ResponseMemory.Reservation second = memory.createReservation(other);
+
+    assertThat(memory.createReservation(createPrincipal("second", Set.of(1L))).tryGrow(1 << 20))
+        .isFalse();
+    assertThat(memory.hasCapacity(other, 2L)).isTrue();
+    assertThat(second.tryGrow(16 << 20)).isTrue();
+    assertThat(memory.createReservation(createPrincipal("admin", Set.of())).tryGrow(1 << 20))
+        .isFalse();
+
+    first.close();
+    second.close();
+    assertThat(memory.createReservation(CALLER).tryGrow(8 << 20)).isTrue();
   }
 
   @Test
@@ -126,12 +151,13 @@ class LargeResponseTest {
             node.getComponent(AdvertiserCatalog.class),
             List.of(TestCluster.ADVERTISER),
             query,
-            memory)) {
+            memory,
+            CALLER)) {
       RowWriter writer =
           JsonReportWriter.createWriter(ReportMetadata.of(report, names, false), Map.of(), output);
       names.writeRows(report.rows(), writer);
       writer.finishOutput();
-      assertThat(memory.createReservation().tryGrow(28 << 20)).isTrue();
+      assertThat(memory.createReservation(CALLER).tryGrow(28 << 20)).isTrue();
     }
 
     assertThat(Json.MAPPER.readTree(output.toByteArray()).findValuesAsText("creative_name"))
@@ -215,6 +241,10 @@ class LargeResponseTest {
         Map.of(
             "advertisers",
             List.of(Map.of("id", TestCluster.ADVERTISER, "name", name, "creatives", creatives))));
+  }
+
+  private static Principal createPrincipal(String tokenId, Set<Long> advertisers) {
+    return new Principal("test", tokenId, Set.of(Scope.REPORT), advertisers, 0, Long.MAX_VALUE);
   }
 
   private static String createText(int index) {

@@ -6,6 +6,7 @@ import com.caravel.adrollup.query.output.CsvRowWriter;
 import com.caravel.adrollup.query.output.NdjsonRowWriter;
 import com.caravel.adrollup.query.output.ReportMetadata;
 import com.caravel.adrollup.query.output.RowWriter;
+import com.caravel.adrollup.transport.MemoryBudget;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Locale;
@@ -16,6 +17,13 @@ public enum ExportFormat {
   NDJSON("application/x-ndjson"),
   PARQUET("application/vnd.apache.parquet"),
   XLSX("application/vnd.openxmlformats-officedocument.spreadsheetml.sheet");
+
+  /**
+   * The heap size of the rows that a Parquet or XLSX writer buffers. On a small heap it shrinks, so
+   * that several callers can download at once.
+   */
+  public static final long BUFFER_HEAP_BYTES =
+      Math.min(32 << 20, MemoryBudget.RESPONSES.getBytes() / 4);
 
   private final String mediaType;
 

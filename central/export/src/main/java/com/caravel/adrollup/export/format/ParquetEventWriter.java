@@ -31,10 +31,10 @@ import org.apache.parquet.hadoop.metadata.CompressionCodecName;
  */
 public final class ParquetEventWriter {
   /** The approximate heap size of one row group while it is encoded. */
-  public static final long ROW_GROUP_HEAP_BYTES = 32 << 20;
+  public static final long ROW_GROUP_HEAP_BYTES = ExportFormat.BUFFER_HEAP_BYTES;
 
-  private static final long ROW_GROUP_INPUT_BYTES = 6 << 20;
-  private static final long MAX_ROW_GROUP_ROWS = 1 << 18;
+  private static final long ROW_GROUP_INPUT_BYTES = ROW_GROUP_HEAP_BYTES * 3 / 16;
+  private static final long MAX_ROW_GROUP_ROWS = ROW_GROUP_HEAP_BYTES / 128;
   private static final ParquetProperties PROPERTIES =
       ParquetProperties.builder()
           .withDictionaryEncoding("event_id", false)

@@ -14,7 +14,7 @@ import org.apache.parquet.io.OutputFile;
 
 /** Streams a Parquet file. It buffers one row group. */
 final class ParquetRowWriter implements RowWriter {
-  private static final long ROW_GROUP_BYTES = 16 << 20;
+  private static final long ROW_GROUP_BYTES = ExportFormat.BUFFER_HEAP_BYTES / 2;
 
   private final ParquetWriter<ReportRow> writer;
 

@@ -27,7 +27,8 @@ final class XlsxRowWriter implements RowWriter {
   static final int MAX_ROW_COUNT = Worksheet.MAX_ROWS - 1;
 
   private static final long MAX_EXACT_NUMBER = 999_999_999_999_999L;
-  private static final int ROWS_PER_FLUSH = 1_024;
+  private static final int MAX_ROW_HEAP_BYTES = 32 << 10;
+  private static final long ROWS_PER_FLUSH = ExportFormat.BUFFER_HEAP_BYTES / MAX_ROW_HEAP_BYTES;
   private static final int TEXT_WIDTH = 28;
   private static final int NUMBER_WIDTH = 14;
 
