@@ -171,7 +171,7 @@ public final class MetadataFeature implements Feature {
     boolean changeCurrency =
         parameter.isPresent() && parameter.asChoice(Map.of("true", true, "false", false));
     byte[] json = body.readAllBytes();
-    AdvertiserCatalog.checkEntryCount(countEntries(json));
+    catalog.checkUploadSize(countEntries(json));
     List<UploadedEntry> entries = Exchange.parseJson(Entries.class, json).advertisers();
     exchange.addAuditDetail("advertiser_count", entries.size());
     exchange.addAuditDetail("change_currency", changeCurrency);

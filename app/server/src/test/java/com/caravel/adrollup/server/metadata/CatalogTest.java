@@ -1,16 +1,20 @@
 package com.caravel.adrollup.server.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.metadata.catalog.CatalogZones;
 import com.caravel.adrollup.metadata.catalog.FormerZones;
+import com.caravel.adrollup.metadata.catalog.UploadedEntry;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.Features;
@@ -259,6 +263,37 @@ class CatalogTest {
 
       assertThat(TestCluster.getOutcome(uploadCatalog(cluster, upload)))
           .isEqualTo("413 catalog_too_large");
+    }
+  }
+
+  @Test
+  void storedCatalogAboveTheLimitCanBeReplacedAndExtended(@TempDir Path root) throws Exception {
+    try (TestCluster cluster = startCatalogNodes(root)) {
+      NodeContext node = cluster.getContext("central-1");
+      AdvertiserCatalog catalog =
+          new AdvertiserCatalog(
+              node.getComponent(DocumentStore.class),
+              node.getEnvironment().clock(),
+              "central-1",
+              /* entryLimit= */ 2);
+      List<UploadedEntry> entries =
+          List.of(
+              Json.MAPPER.readValue(
+                  "[{\"id\":1},{\"id\":2},{\"id\":3},{\"id\":4}]".getBytes(StandardCharsets.UTF_8),
+                  UploadedEntry[].class));
+      assertThatThrownBy(() -> catalog.putEntries(entries, false, RetentionSettings.NO_FLOOR))
+          .hasFieldOrPropertyWithValue("code", "catalog_too_large");
+      assertThat(
+              uploadCatalog(cluster, "{\"advertisers\": [{\"id\":1},{\"id\":2},{\"id\":3}]}")
+                  .statusCode())
+          .isEqualTo(200);
+
+      catalog.checkUploadSize(entries.size());
+      catalog.putEntries(entries, false, RetentionSettings.NO_FLOOR);
+
+      assertThat(catalog.listAllEntries()).hasSize(4);
+      assertThatThrownBy(() -> catalog.checkUploadSize(7))
+          .hasFieldOrPropertyWithValue("code", "catalog_too_large");
     }
   }
 

@@ -56,19 +56,37 @@ public final class AdvertiserCatalog {
 
   private final DocumentStore documents;
   private final Clock clock;
+  private final long entryLimit;
   private final CurrencyClaims claims;
   private final Map<String, Summary> summariesById = new ConcurrentHashMap<>();
 
   public AdvertiserCatalog(DocumentStore documents, Clock clock, String nodeName) {
+    this(
+        documents,
+        clock,
+        nodeName,
+        MemoryBudget.getRemainderBytes() / HEAP_REMAINDER_DIVISOR / HEAP_BYTES_PER_ENTRY);
+  }
+
+  public AdvertiserCatalog(DocumentStore documents, Clock clock, String nodeName, long entryLimit) {
+    this.entryLimit = entryLimit;
     claims = new CurrencyClaims(documents, nodeName);
     this.documents = documents;
     this.clock = clock;
   }
 
-  /** Throws {@code catalog_too_large} if entryCount entries exceed their part of the heap. */
-  public static void checkEntryCount(long entryCount) {
-    long maxCount =
-        MemoryBudget.getRemainderBytes() / HEAP_REMAINDER_DIVISOR / HEAP_BYTES_PER_ENTRY;
+  /** Throws {@code catalog_too_large} if {@link #putEntries} would, whatever the upload's ids. */
+  public void checkUploadSize(long entryCount) throws IOException, InterruptedException {
+    if (entryCount > entryLimit) {
+      checkEntryCount(documents.listCompletely(DOCUMENT_KIND).size(), entryCount);
+    }
+  }
+
+  /**
+   * A catalog above the limit, as from an earlier release, may grow by the limit in each upload.
+   */
+  private void checkEntryCount(long storedCount, long entryCount) {
+    long maxCount = storedCount > entryLimit ? storedCount + entryLimit : entryLimit;
     if (entryCount > maxCount) {
       throw new ServiceException(
           ErrorCategory.TOO_LARGE,
@@ -101,7 +119,8 @@ public final class AdvertiserCatalog {
     List<AdvertiserEntry> storedEntries =
         readSummaries(revisions, id -> ids.contains(id.toString()));
     if (entries.size() > storedEntries.size()) {
-      checkEntryCount((long) revisions.size() + entries.size() - storedEntries.size());
+      checkEntryCount(
+          revisions.size(), (long) revisions.size() + entries.size() - storedEntries.size());
     }
     if (!changeCurrency) {
       checkCurrenciesUnchanged(entries, storedEntries);
