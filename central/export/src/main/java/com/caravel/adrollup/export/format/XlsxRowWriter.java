@@ -70,6 +70,10 @@ final class XlsxRowWriter implements RowWriter {
   @Override
   public void writeRow(ReportRow row) throws IOException {
     rowIndex++;
+    if (columns.stream().allMatch(column -> column.reader().readValue(row) == null)) {
+      // A sheet omits a row without cells.
+      writeText(0, "");
+    }
     for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
       ReportColumn column = columns.get(columnIndex);
       switch (column.reader().readValue(row)) {

@@ -103,6 +103,22 @@ class XlsxRowWriterTest {
   }
 
   @Test
+  void rowOfOnlyNullsIsWritten() throws IOException {
+    ReportQuery query = StoreCluster.createQuery("'metrics': ['ctr']");
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    RowWriter writer = ExportFormat.XLSX.createWriter(StoreCluster.createMetadata(query), output);
+    writer.writeRows(new StoreCluster(1, Settings.DEFAULTS, List.of()).executeQuery(query).rows());
+    writer.finishOutput();
+
+    try (ReadableWorkbook workbook =
+        new ReadableWorkbook(new ByteArrayInputStream(output.toByteArray()))) {
+      assertThat(workbook.getFirstSheet().read())
+          .extracting(row -> row.getCellText(0))
+          .containsExactly("ctr", "");
+    }
+  }
+
+  @Test
   void refusesMoreRowsThanASheetHolds() {
     ExportFormat.XLSX.checkRowCount(1_048_575);
     assertThatThrownBy(() -> ExportFormat.XLSX.checkRowCount(1_048_576))
