@@ -59,8 +59,8 @@ public interface Disk {
   long getTotalBytes() throws IOException;
 
   /**
-   * Returns the longest time by which a pending write exceeds what its size explains, or 0. Does
-   * not block.
+   * Returns the longest time by which a pending read or write exceeds what its size explains, or 0.
+   * Does not block.
    */
   long getWriteDelayMs();
 

@@ -78,8 +78,7 @@ public final class LocalDisk implements Disk {
     try {
       return blockBytes == 0
           ? openReadOnly(path)
-          : new LocalFile(
-              writes, path, FileChannel.open(resolvePath(path), DIRECT_OPTION), blockBytes);
+          : new LocalFile(writes, path, openChannel(path, DIRECT_OPTION), blockBytes);
     } catch (IOException | UnsupportedOperationException e) {
       // Not every file system has direct I/O. Any other failure recurs here.
       return openReadOnly(path);
@@ -106,7 +105,7 @@ public final class LocalDisk implements Disk {
   }
 
   private MappedFile mapInterruptibly(String path) throws IOException {
-    try (FileChannel channel = FileChannel.open(resolvePath(path))) {
+    try (FileChannel channel = openChannel(path)) {
       Arena arena = Arena.ofShared();
       return new Mapping(
           channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), arena);
@@ -152,7 +151,11 @@ public final class LocalDisk implements Disk {
 
   /** Needs no write access, so that backups and the archive can be on a read-only file system. */
   public DiskFile openReadOnly(String path) throws IOException {
-    return new LocalFile(writes, path, FileChannel.open(resolvePath(path)));
+    return new LocalFile(writes, path, openChannel(path));
+  }
+
+  private FileChannel openChannel(String path, OpenOption... options) throws IOException {
+    return writes.callRead(() -> FileChannel.open(resolvePath(path), options));
   }
 
   @Override

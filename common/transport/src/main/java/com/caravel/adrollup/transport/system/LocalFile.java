@@ -100,7 +100,7 @@ final class LocalFile implements DiskFile {
 
   private int readTransfer(long position, ByteBuffer target) throws IOException {
     try {
-      return channel.read(target, position);
+      return writes.callRead(() -> channel.read(target, position));
     } catch (ClosedChannelException e) {
       throw e;
     } catch (IOException e) {

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 
-/** Tracks the deadlines of the running system calls that write to one disk. Thread-safe. */
+/** Tracks the deadlines of the running system calls that write or read one disk. Thread-safe. */
 final class PendingWrites {
   /** 10 MB/s, which a working disk exceeds even under load. */
   private static final long MIN_BYTES_PER_MS = 10_000;
@@ -36,6 +36,11 @@ final class PendingWrites {
     } finally {
       deadlinesMs.remove(key);
     }
+  }
+
+  /** Calls read, which transfers at most one buffer, on this thread. */
+  <T> T callRead(Call<T> read) throws IOException {
+    return callWrite(0, read);
   }
 
   void runWrite(long byteCount, Action write) throws IOException {

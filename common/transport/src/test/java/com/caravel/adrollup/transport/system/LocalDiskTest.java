@@ -7,8 +7,11 @@ import com.caravel.adrollup.transport.MappedFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.ValueLayout;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,6 +34,26 @@ class LocalDiskTest {
     } finally {
       process.destroy();
     }
+  }
+
+  @Test
+  void blockedReadCountsAsADelay(@TempDir Path root) throws Exception {
+    // A read of a FIFO blocks until a writer opens it.
+    Path fifo = root.resolve("fifo");
+    assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor()).isZero();
+    LocalDisk disk = new LocalDisk(root);
+    Thread reader =
+        Thread.ofPlatform().daemon().start(new FutureTask<>(() -> disk.readAll("fifo")));
+    for (int attempt = 0; attempt < 1_000 && disk.getWriteDelayMs() < 100; attempt++) {
+      Thread.sleep(10);
+    }
+    long delayMs = disk.getWriteDelayMs();
+    try (var _ = FileChannel.open(fifo, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      reader.join();
+    }
+
+    assertThat(delayMs).isGreaterThanOrEqualTo(100);
+    assertThat(disk.getWriteDelayMs()).isZero();
   }
 
   @Test
