@@ -22,11 +22,16 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -171,6 +176,50 @@ class CorrectionIT {
         .contains("advertiser=5 events=2 cost_micros=4300");
     assertThat(runCommand(0, "correct void-repeats" + period)).contains("Events changed: 2");
     assertThat(createStatement(period)).contains(",0,1,1,21,0");
+  }
+
+  @Test
+  void voidFileKeepsItsRangeAcrossMidnight() throws Exception {
+    runCommand(
+        0,
+        "load "
+            + writeFile(
+                HEADER,
+                "a,%s,click,41",
+                "z,%s,click,41",
+                "a,2026-03-02T10:00:00Z,click,41",
+                "z,2026-03-02T10:00:00Z,click,41"));
+    // A listing takes 10,000 ids, so a and z are in different ones.
+    String unknownIds =
+        IntStream.range(0, 10_000).mapToObj(index -> "m" + index).collect(Collectors.joining("\n"));
+
+    assertThat(
+            runAcrossMidnight(
+                1,
+                "correct void-file --advertiser 41 " + writeFile("event_id", "a", unknownIds, "z")))
+        .contains("Events changed: 2");
+    assertThat(runCommand(0, "correct void --advertiser 41 --from 2026-03-02 --to 2026-03-03"))
+        .contains("Events changed: 2");
+  }
+
+  @Test
+  void voidRepeatsKeepsItsRangeAcrossMidnight() throws Exception {
+    runCommand(
+        0,
+        "load " + writeFile(HEADER, "a,%s,conversion,42", "b,2026-03-02T10:00:00Z,conversion,42"));
+    runCommand(
+        0,
+        "load "
+            + writeFile(
+                HEADER,
+                "a,2026-03-01T11:00:00Z,conversion,42",
+                "b,2026-03-02T11:00:00Z,conversion,42"));
+
+    assertThat(runAcrossMidnight(0, "correct void-repeats --advertiser 42"))
+        .contains("Events changed: 1");
+    assertThat(
+            runCommand(0, "correct void-repeats --advertiser 42 --from 2026-03-02 --to 2026-03-03"))
+        .contains("Events changed: 1");
   }
 
   @Test
@@ -473,7 +522,11 @@ class CorrectionIT {
           if (exchange.getRequestMethod().equals("POST") && !isLoaded.getAndSet(true)) {
             runCommand(0, "load " + concurrentFile);
           }
-          forwardRequest(exchange, siteUrl);
+          forwardRequest(
+              exchange,
+              siteUrl,
+              exchange.getRequestBody().readAllBytes(),
+              UnaryOperator.identity());
         });
     proxy.start();
     try {
@@ -485,12 +538,60 @@ class CorrectionIT {
     }
   }
 
-  private static void forwardRequest(HttpExchange exchange, String baseUrl) throws IOException {
+  /**
+   * Runs commandLine for today, through a proxy at which that is 1 March in the first such request
+   * and 2 March afterwards. The proxy marks the first listing of repeats as truncated.
+   */
+  private static String runAcrossMidnight(int expectedExitCode, String commandLine)
+      throws Exception {
+    String centralUrl =
+        ClusterFile.read(root.resolve("cluster")).getNodes(NodeRole.CENTRAL).getFirst().url();
+    String siteUrl =
+        ClusterFile.read(root.resolve("cluster")).getNodes(NodeRole.SITE).getFirst().url();
+    AtomicBoolean isAfterMidnight = new AtomicBoolean();
+    AtomicBoolean hasListedRepeats = new AtomicBoolean();
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    proxy.createContext(
+        "/",
+        exchange -> {
+          String body =
+              new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+          if (body.contains("today")) {
+            LocalDate today = LocalDate.of(2026, 3, isAfterMidnight.getAndSet(true) ? 2 : 1);
+            body =
+                body.replace("today+1d", today.plusDays(1).toString())
+                    .replace("today", today.toString());
+          }
+          boolean isTruncated =
+              exchange.getRequestURI().getPath().equals("/v1/repeats")
+                  && !hasListedRepeats.getAndSet(true);
+          forwardRequest(
+              exchange,
+              centralUrl,
+              body.getBytes(StandardCharsets.UTF_8),
+              response ->
+                  isTruncated
+                      ? response.replace("\"truncated\":false", "\"truncated\":true")
+                      : response);
+        });
+    proxy.start();
+    try {
+      return runCommand(
+          expectedExitCode,
+          "%s --from today --to today+1d --url http://127.0.0.1:%d --site-url %s"
+              .formatted(commandLine, proxy.getAddress().getPort(), siteUrl));
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
+  private static void forwardRequest(
+      HttpExchange exchange, String baseUrl, byte[] body, UnaryOperator<String> responseMapper)
+      throws IOException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(baseUrl + exchange.getRequestURI()))
-            .method(
-                exchange.getRequestMethod(),
-                HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes()));
+            .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(body));
     for (String name : List.of("Authorization", "Content-Type", "Content-Encoding")) {
       exchange
           .getRequestHeaders()
@@ -499,10 +600,12 @@ class CorrectionIT {
     }
     try (exchange;
         HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      HttpResponse<byte[]> response =
-          client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray()).join();
+      HttpResponse<String> response =
+          client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
       exchange.sendResponseHeaders(response.statusCode(), 0);
-      exchange.getResponseBody().write(response.body());
+      exchange
+          .getResponseBody()
+          .write(responseMapper.apply(response.body()).getBytes(StandardCharsets.UTF_8));
     }
   }
 
