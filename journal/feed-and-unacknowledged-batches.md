@@ -17,15 +17,8 @@ A raw cursor gets 410 once every replica of a shard lacks one of its batches, al
 |---|---|
 | A digest of the rows after the cutoff | Other sites add such rows all the time, and a refetch can read a batch that arrived after the listing. |
 | Always list each listed hour again | The listings would never become empty. |
-| Mirror only batches that two site nodes store | It would also end the open cases, but the last node of a group must be mirrored before the group is declared lost. |
+| Mirror only batches that two site nodes store | It would also end the further cases, but the last node of a group must be mirrored before the group is declared lost. |
 
-**Open.** The disappearance can still be missed if only a query read the batch, and no call did: when a first load read it in a day without other data, when its advertiser is unknown to the feed, or when the replica that
-the next call read lacked it, and those that had it crashed only afterwards. `ChangeFeedTest.listsADayThatOnlyTheFirstLoadSaw` is expected to fail.
+Further cases needed [another fix](feed-and-batches-of-earlier-reads.md).
 
 **Tests.** `ChangeFeedTest.listsAnUnacknowledgedEventThatHasDisappeared` and `listsAnAdvertiserWhoseOnlyRowHasDisappeared`; `RawEventServiceTest.cursorExpiresOnceNoReplicaCanRegainABatchOfTheFirstPage`.
-
-## Open: a batch of an earlier listing
-
-An independent test of this fix, run by a model, listed and fetched an unacknowledged batch, made four more listings, and then removed the batch as above. Its advertiser had no other event on that day.
-The copy kept 50 clicks for 0, in 2 of 2 runs. The cursor has only the last listing's hours, so the altered hour is listed only for advertisers that still have rows.
-Listing all known advertisers for an altered hour after any change of the processes should fix it. That has not been tried, and no test shows the bug yet.

@@ -8,6 +8,6 @@
 
 **Fix.** An upload counts its entries before it parses them. It gets 413 `catalog_too_large` if they, or the catalog with its new ones, would exceed a third of the heap outside the budget.
 
-**Cost.** A limit of about 50,000 entries for each GB of heap. A larger stored catalog still opens, and its entries can be replaced.
+**Cost.** A limit of about 50,000 entries for each GB of heap. A larger stored catalog still opens, and [can be updated](stored-catalog-above-the-limit.md).
 
 **Test.** `CatalogTest.uploadOfMoreEntriesThanTheHeapAllowsIsRefused`.

@@ -15,7 +15,7 @@ readers use unflushed rows. The node refuses report lookups, reconciliation requ
 
 **Not chosen.** A timeout on the flush cannot distinguish a stalled disk from a busy CPU. Refusing all queries would stop reports if shared storage stalled.
 
-**Cost.** A map entry during each write; not measured. A request that causes the first stalled write still waits 10 s. Stalled reads, and writes to mapped temporary files, are noticed only once another write stalls.
+**Cost.** A map entry during each write; not measured. A request that causes the first stalled write still waits 10 s. [Reads](stalled-disk-reads.md) are timed too; accesses to mapped files are not.
 
 **Tests.** `SnapshotMemoryTest.backgroundReaderDoesNotWaitForAStalledFlush`, `AsyncReportServiceTest.reportRunsAgainAfterTheDiskOfItsNodeStalls`,
 `RepairTest.replicaOnAStalledDiskIsNotReadyUntilWritesResume`, `AsyncReportServiceTest.runAvoidsReplicasWithDelayedWrites`, `StalledDiskTest`, `PendingWritesTest`.

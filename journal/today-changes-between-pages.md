@@ -12,4 +12,4 @@ listings, so they resolve their bounds once, by a report.
 
 **Cost.** 14 characters in a cursor, and one report in `void-repeats`.
 
-**Test.** `RawEventServiceTest.todayKeepsItsMeaningAfterMidnight`. The two commands have no test across midnight.
+**Test.** `RawEventServiceTest.todayKeepsItsMeaningAfterMidnight`. `CorrectionIT.voidFileKeepsItsRangeAcrossMidnight` and `voidRepeatsKeepsItsRangeAcrossMidnight`.

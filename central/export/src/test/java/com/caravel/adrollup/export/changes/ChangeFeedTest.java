@@ -185,6 +185,16 @@ class ChangeFeedTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A replica that cannot record the day answers the query anyway",
+      withExceptions = AssertionError.class)
+  void listsADayThatTheFirstLoadReadFromAFullDisk() {
+    cluster.getNodes().forEach(node -> setReadWriter(node, _ -> createFailedWrite()));
+
+    listsADayThatOnlyTheFirstLoadSaw();
+  }
+
+  @Test
   void listsAnAdvertiserThatOnlyTheFirstLoadSaw() {
     Event event = Event.builder("unacknowledged", START_MS, EventType.CLICK, 77).build();
     assertThat(fetchHourCount(77)).isZero();
@@ -234,10 +244,7 @@ class ChangeFeedTest {
   void answersQueriesIfRecordingTheirReadsFailsOrStalls() {
     List<StoreCluster.Node> nodes = List.copyOf(cluster.getNodes());
     for (int index = 0; index < nodes.size(); index++) {
-      CompletableFuture<?> write =
-          index % 3 == 0
-              ? CompletableFuture.failedFuture(new IOException("No space left on device"))
-              : new CompletableFuture<>();
+      CompletableFuture<?> write = index % 3 == 0 ? createFailedWrite() : new CompletableFuture<>();
       setReadWriter(nodes.get(index), _ -> write);
     }
 
@@ -432,6 +439,10 @@ class ChangeFeedTest {
           return CompletableFuture.completedFuture(true);
         });
     return new ChangeFeed(node.environment(), node.queries());
+  }
+
+  private static CompletableFuture<?> createFailedWrite() {
+    return CompletableFuture.failedFuture(new IOException("No space left on device"));
   }
 
   private static void setReadWriter(
