@@ -19,7 +19,7 @@ during its absence are listed again. A query with a log position waits for one d
 | Record before each fold | Folding would depend on the document store. |
 | Refuse the query if the record cannot be written | Reports must continue on full disks. |
 
-**Open.** The second case remains if the replica cannot write its record, as on a full disk. It must then either refuse the report or leave no evidence on its disk.
-`ChangeFeedTest.listsADayThatTheFirstLoadReadFromAFullDisk` is expected to fail.
+**Open.** The second case remains if the replica cannot write its record, as on a full disk of whose reserve half is used up. It must then either refuse the report or leave no evidence on its disk.
+`ChangeFeedTest.listsADayOfTheFirstLoadThatNoReplicaCouldRecord` is expected to fail.
 
 **Tests.** `ChangeFeedTest.listsAnAdvertiserWhoseOnlyRowDisappearsAfterFurtherListings`, `listsADayThatOnlyTheFirstLoadSaw`, `listsAnAdvertiserThatOnlyTheFirstLoadSaw` and `listsARowThatOnlyAnotherReplicaHadDuringThePreviousListing`.

@@ -72,6 +72,9 @@ final class LocalDocuments {
       preserveDisplacedEntry(id);
       if (id.kind().equals(DocumentId.EXPIRY_KIND)) {
         DiskReserve.writeExpiryFile(disk, getPath(id), content);
+      } else if (id.kind().equals(DocumentId.READ_KIND)) {
+        DiskReserve.runAppend(
+            disk, content.length, () -> disk.writeAtomically(getPath(id), content));
       } else {
         disk.writeAtomically(getPath(id), content);
       }

@@ -3,7 +3,9 @@ package com.caravel.adrollup.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.transport.DiskReserve;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -32,6 +34,21 @@ class DocumentProtocolTest {
 
     assertThat(response.body()).isEqualTo(newest);
     assertThat(DocumentProtocol.copyPayload(response)).containsExactly(2);
+  }
+
+  @Test
+  void storesARecordOfReadsOnAFullDisk() throws IOException {
+    SimulatedDisk disk = new SimulatedDisk(1);
+    LocalDocuments documents = new LocalDocuments(disk);
+    DiskReserve.fillReserve(disk);
+    disk.setTotalBytes(disk.getTotalBytes() - disk.getUsableBytes());
+    byte[] content = {1};
+    DocumentId id =
+        new DocumentId(DocumentId.READ_KIND, "name", 1, DocumentId.computeDigest(content));
+
+    documents.writeContent(id, content);
+
+    assertThat(documents.readContent(id)).isEqualTo(content);
   }
 
   private static DocumentId writeRevision(LocalDocuments documents, int version)

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.server.export;
 
 import com.caravel.adrollup.export.changes.ReadData;
+import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ServiceException;
@@ -11,7 +12,7 @@ import java.io.IOException;
  * has removed it. Each node writes one replicated document. Thread-safe; methods block.
  */
 final class ReadRecords {
-  private static final String DOCUMENT_KIND = "feedreads";
+  private static final String DOCUMENT_KIND = DocumentId.READ_KIND;
   private static final int FORMAT_VERSION = 1;
 
   private record Document(int formatVersion, ReadData data) {}

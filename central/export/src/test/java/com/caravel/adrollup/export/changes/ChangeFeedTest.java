@@ -188,7 +188,7 @@ class ChangeFeedTest {
   @ExpectedToFail(
       value = "A replica that cannot record the day answers the query anyway",
       withExceptions = AssertionError.class)
-  void listsADayThatTheFirstLoadReadFromAFullDisk() {
+  void listsADayOfTheFirstLoadThatNoReplicaCouldRecord() {
     cluster.getNodes().forEach(node -> setReadWriter(node, _ -> createFailedWrite()));
 
     listsADayThatOnlyTheFirstLoadSaw();
