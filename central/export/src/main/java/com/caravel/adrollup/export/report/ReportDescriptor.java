@@ -6,7 +6,6 @@ import com.caravel.adrollup.model.topology.Shard;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +27,16 @@ public record ReportDescriptor(
     return shard.range().contains(HexFormat.fromHexDigitsToLong(reportId, 0, 16));
   }
 
-  /** Returns whether the report may count one of {@code advertisers}. */
-  boolean coversAny(Set<Long> advertisers) {
-    List<Long> named = parseLayout().getNamedAdvertisers();
-    return named.isEmpty() || named.stream().anyMatch(advertisers::contains);
+  /**
+   * Returns the named advertisers, or none if the layout no longer parses, as after a zone's
+   * withdrawal.
+   */
+  List<Long> listAdvertisers() {
+    try {
+      return parseLayout().getNamedAdvertisers();
+    } catch (RuntimeException _) {
+      return List.of();
+    }
   }
 
   /**

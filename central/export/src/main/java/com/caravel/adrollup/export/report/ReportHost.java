@@ -38,11 +38,17 @@ final class ReportHost {
   private static final int MAX_REPORTS = 100_000;
   private static final int MAX_REPORTS_PER_TOKEN = 50_000;
   private static final int MAX_REPORTS_PER_ADVERTISER = 1_000;
+  private static final int MAX_RETAINED_ADVERTISERS = 8;
   private static final long QUOTA_RETRY_AFTER_MS = 600_000;
 
+  /** Its size is bounded; the descriptor is in the cache or on disk. */
   private static final class HostedReport {
-    final ReportDescriptor descriptor;
-    @Nullable Long quotaAdvertiser;
+    final String id;
+    final @Nullable Long quotaAdvertiser;
+
+    /** Empty for a report of all advertisers, or of more than MAX_RETAINED_ADVERTISERS. */
+    final List<Long> advertisers;
+
     CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
     boolean cancelled;
 
@@ -52,7 +58,14 @@ final class ReportHost {
     @Nullable ReportRun run;
 
     HostedReport(ReportDescriptor descriptor) {
-      this.descriptor = descriptor;
+      List<Long> named = descriptor.listAdvertisers();
+      id = descriptor.id();
+      quotaAdvertiser = named.isEmpty() ? null : named.getFirst();
+      advertisers = named.size() <= MAX_RETAINED_ADVERTISERS ? List.copyOf(named) : List.of();
+    }
+
+    boolean mayCoverAny(Set<Long> candidates) {
+      return advertisers.isEmpty() || advertisers.stream().anyMatch(candidates::contains);
     }
 
     void discardRun() {
@@ -66,6 +79,7 @@ final class ReportHost {
   private final ReportRun.Context context;
   private final NodeEnvironment environment;
   private final DefinitionFiles files;
+  private final DescriptorCache descriptors = new DescriptorCache();
   private final Map<String, HostedReport> reportsById = new HashMap<>();
   private Set<Long> purgedAdvertisers;
 
@@ -111,7 +125,7 @@ final class ReportHost {
     purgedAdvertisers = environment.settings().get(RetentionSettings.PURGED_ADVERTISERS);
     if (!added.isEmpty()) {
       reportsById.values().stream()
-          .filter(report -> report.run != null && report.descriptor.coversAny(added))
+          .filter(report -> report.run != null && report.mayCoverAny(added))
           .forEach(HostedReport::discardRun);
     }
   }
@@ -119,8 +133,7 @@ final class ReportHost {
   private ReportProtocol.ReportList listReports() {
     return new ReportProtocol.ReportList(
         reportsById.values().stream()
-            .map(
-                report -> new ReportProtocol.ListedReport(report.descriptor.id(), report.cancelled))
+            .map(report -> new ReportProtocol.ListedReport(report.id, report.cancelled))
             .toList());
   }
 
@@ -148,7 +161,7 @@ final class ReportHost {
         checkQuota(submitter, advertiser);
       }
       report = addReport(definition.descriptor());
-      report.quotaAdvertiser = advertiser;
+      descriptors.addDescriptor(definition.descriptor());
       report.submitter = submitter;
     }
     if (cancels) {
@@ -211,9 +224,9 @@ final class ReportHost {
                 0,
                 environment.settings().getMillis(ExportSettings.REPORT_RETENTION)),
             () -> {
-              reportsById.remove(descriptor.id());
+              reportsById.remove(report.id);
               report.discardRun();
-              files.deleteDefinition(descriptor.id());
+              files.deleteDefinition(report.id);
             });
     return report;
   }
@@ -221,8 +234,9 @@ final class ReportHost {
   private void startRun(String reportId) {
     HostedReport report = reportsById.get(reportId);
     if (report != null && !report.cancelled && report.run == null) {
-      report.run = new ReportRun(context, report.descriptor);
+      report.run = new ReportRun(context, reportId);
       report.run.start(
+          report.quotaAdvertiser,
           () ->
               readDefinition(reportId)
                   .thenCompose(
@@ -246,15 +260,38 @@ final class ReportHost {
     // No run can finish on a stalled disk. Without this status, the caller starts one elsewhere.
     environment.checkDiskNotStalled();
     HostedReport report = reportsById.get(reportId);
-    return CompletableFuture.completedFuture(
-        Message.of(new Lookup(report == null ? null : getStatus(report))));
+    if (report == null) {
+      return CompletableFuture.completedFuture(Message.of(new Lookup(null)));
+    }
+    return readDescriptor(report)
+        .thenApply(
+            descriptor -> {
+              descriptors.addDescriptor(descriptor);
+              return Message.of(new Lookup(getStatus(report, descriptor)));
+            });
   }
 
-  private ReportStatus getStatus(HostedReport report) {
+  private CompletableFuture<ReportDescriptor> readDescriptor(HostedReport report) {
+    ReportDescriptor cached = descriptors.findDescriptor(report.id);
+    // After a failed cancellation, the previous file has the same descriptor.
+    return cached != null
+        ? CompletableFuture.completedFuture(cached)
+        : report
+            .lastWrite
+            .handle((_, _) -> true)
+            .thenCompose(
+                _ ->
+                    environment
+                        .loop()
+                        .offload(
+                            WorkerPool.DISK, () -> files.readDefinition(report.id).descriptor()));
+  }
+
+  private ReportStatus getStatus(HostedReport report, ReportDescriptor descriptor) {
     return report.run != null
-        ? report.run.getStatus()
+        ? report.run.getStatus(descriptor)
         : new ReportStatus(
-            report.descriptor,
+            descriptor,
             report.cancelled ? ReportState.CANCELLED : ReportState.QUEUED,
             environment.nodeName(),
             null,

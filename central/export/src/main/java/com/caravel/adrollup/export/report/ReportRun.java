@@ -45,7 +45,7 @@ final class ReportRun {
 
   private final Context context;
   private final EventLoop loop;
-  private final ReportDescriptor descriptor;
+  private final String reportId;
   private final String runId;
   private Runnable cancelAction = () -> {};
   private ReportState state = ReportState.QUEUED;
@@ -53,21 +53,23 @@ final class ReportRun {
   private @Nullable Result result;
   private ReportStatus.@Nullable Failure error;
 
-  ReportRun(Context context, ReportDescriptor descriptor) {
+  ReportRun(Context context, String reportId) {
     this.context = context;
-    this.descriptor = descriptor;
+    this.reportId = reportId;
     loop = context.environment().loop();
     runId = HexFormat.of().toHexDigits(context.environment().random().nextLong());
   }
 
-  /** Queues the run. {@code queryReader} is called when its turn comes. */
-  void start(Supplier<CompletableFuture<ReportQuery>> queryReader) {
+  /**
+   * Queues the run in the flow of advertiser. {@code queryReader} is called when its turn comes.
+   */
+  void start(@Nullable Long advertiser, Supplier<CompletableFuture<ReportQuery>> queryReader) {
     AdmissionQueue.Ticket ticket =
         context
             .queue()
             .enqueueTask(
                 new TaskRequest(
-                    FlowKeys.getAdvertiserKey(FlowKeys.selectAdvertiser(descriptor.parseLayout())),
+                    FlowKeys.getAdvertiserKey(advertiser),
                     1,
                     context.environment().clock().getMonotonicMs()));
     cancelAction = ticket::cancelIfQueued;
@@ -91,7 +93,7 @@ final class ReportRun {
     deleteResult();
   }
 
-  ReportStatus getStatus() {
+  ReportStatus getStatus(ReportDescriptor descriptor) {
     ResultSummary summary =
         state == ReportState.SUCCEEDED && result != null ? result.summary() : null;
     double progress = summary != null ? 1 : computation == null ? 0 : computation.getProgress();
@@ -197,7 +199,7 @@ final class ReportRun {
     if (failure instanceof ServiceException serviceError) {
       return new ReportStatus.Failure(serviceError.getCode(), serviceError.getDetail());
     }
-    LOGGER.error("Report id={} failed", descriptor.id(), failure);
+    LOGGER.error("Report id={} failed", reportId, failure);
     return new ReportStatus.Failure(
         "internal_error",
         "The log of node=%s has the cause".formatted(context.environment().nodeName()));
@@ -226,7 +228,7 @@ final class ReportRun {
                 failure -> {
                   LOGGER.warn(
                       "Cannot delete the rows of report id={}; the next start deletes them",
-                      descriptor.id(),
+                      reportId,
                       failure);
                   return false;
                 });

@@ -26,6 +26,7 @@ import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +36,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -352,6 +354,45 @@ class AsyncReportServiceTest {
     assertThat(waitUntilFinished(own).requireResult(null).rowCount()).isZero();
     assertThat(waitUntilFinished(all).runId()).isNotEqualTo(all.runId());
     assertThat(waitUntilFinished(other).runId()).isEqualTo(other.runId());
+  }
+
+  @Test
+  void longAdvertiserListsDoNotStayOnTheHeap() throws IOException {
+    ReportQuery query =
+        StoreCluster.createQuery(
+            "'advertiser': " + IntStream.rangeClosed(1, 10_000).boxed().toList());
+    ReportStatus submitted = submitReport(query);
+    ReportDescriptor first = submitted.descriptor();
+    DefinitionFiles files = new DefinitionFiles(cluster.getNode("central-1").environment());
+    for (int index = 0; index < 300; index++) {
+      ReportDescriptor descriptor =
+          new ReportDescriptor(
+              "%040x".formatted(index),
+              null,
+              first.submittedAtMs(),
+              first.expiresAtMs(),
+              first.layout());
+      simulation.await(files.writeDefinition(new ReportDefinition(descriptor, null)));
+    }
+    long initialHeapBytes = measureLiveHeapBytes();
+
+    restartNodes(HOSTS.toArray(String[]::new));
+
+    // The layouts take 60 MB as JSON trees.
+    assertThat(measureLiveHeapBytes() - initialHeapBytes).isLessThan(30 << 20);
+    assertMatchesQuery(waitUntilFinished(submitted), query);
+  }
+
+  private static long measureLiveHeapBytes() {
+    // The serial collector compacts the whole heap only in every fourth collection.
+    return IntStream.range(0, 4)
+        .mapToLong(
+            _ -> {
+              ManagementFactory.getMemoryMXBean().gc();
+              return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+            })
+        .min()
+        .orElseThrow();
   }
 
   private ReportStatus findReport(String nodeName, ReportStatus submitted) {
