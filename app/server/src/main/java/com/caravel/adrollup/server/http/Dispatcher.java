@@ -96,7 +96,11 @@ final class Dispatcher {
             _ -> {
               Route selectedRoute = selectRoute(stream.getMethod(), target.decodePath(), exchange);
               enterRoute(selectedRoute);
-              selectedRoute.handler().handle(exchange);
+              try {
+                selectedRoute.handler().handle(exchange);
+              } finally {
+                exchange.releaseResources();
+              }
             });
       }
     }

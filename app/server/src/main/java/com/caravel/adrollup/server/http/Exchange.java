@@ -56,6 +56,7 @@ public final class Exchange {
   private final RequestBody body;
   private final String requestId;
   private final Map<String, Object> auditDetails = new LinkedHashMap<>();
+  private Runnable releaseAction = () -> {};
   private Map<String, String> pathParameters = Map.of();
   private @Nullable Principal principal;
   private @Nullable Problem handlerProblem;
@@ -205,6 +206,15 @@ public final class Exchange {
   /** Sends this request to the audit log, with key and value among its details. */
   public void addAuditDetail(String key, Object value) {
     auditDetails.put(key, value);
+  }
+
+  /** Runs action when the route's blocking handler has ended. */
+  public void setReleaseAction(Runnable action) {
+    releaseAction = action;
+  }
+
+  void releaseResources() {
+    releaseAction.run();
   }
 
   public void setHeader(String name, String value) {

@@ -3,7 +3,6 @@ package com.caravel.adrollup.server.query;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.model.query.QueryLimits;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.query.QueryService;
@@ -18,7 +17,6 @@ import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.server.http.Router;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Map;
 
 /** The routes for reports, value suggestions and running queries. */
@@ -43,8 +41,7 @@ public final class QueryRoutes {
   public static RequestValue readRequest(Exchange exchange, String... parameters)
       throws IOException {
     exchange.checkQueryParameters(parameters);
-    return RequestValue.parseBody(
-        ByteBuffer.wrap(exchange.readBody(QueryLimits.MAX_REQUEST_BYTES)));
+    return RequestValue.parseBody(RequestBodies.readBody(exchange));
   }
 
   /** Reads a query parameter, which is then validated like a field of a body. */

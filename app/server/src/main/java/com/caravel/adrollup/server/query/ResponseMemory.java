@@ -5,6 +5,7 @@ import com.caravel.adrollup.query.admission.AdmissionQueue;
 import com.caravel.adrollup.query.admission.FlowKeys;
 import com.caravel.adrollup.server.auth.Principal;
 import com.caravel.adrollup.server.http.Exchange;
+import com.caravel.adrollup.transport.Clock;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -57,6 +58,23 @@ public final class ResponseMemory {
         countedBytes = targetBytes;
       }
       return true;
+    }
+
+    /**
+     * Works like {@link #tryGrow(long)}, but waits up to timeoutMs for other reservations to close.
+     */
+    boolean awaitGrowth(long byteCount, long timeoutMs) throws InterruptedException {
+      long deadlineMs = Clock.SYSTEM.getMonotonicMs() + timeoutMs;
+      synchronized (ResponseMemory.this) {
+        while (!tryGrow(byteCount)) {
+          long remainingMs = deadlineMs - Clock.SYSTEM.getMonotonicMs();
+          if (remainingMs <= 0) {
+            return false;
+          }
+          ResponseMemory.this.wait(remainingMs);
+        }
+        return true;
+      }
     }
 
     long getUsableBytes() {
@@ -152,6 +170,9 @@ public final class ResponseMemory {
   private synchronized void releaseBytes(Caller caller, long byteCount) {
     reservedBytesByCaller.computeIfPresent(
         caller, (_, bytes) -> bytes == byteCount ? null : bytes - byteCount);
+    if (byteCount > 0) {
+      notifyAll();
+    }
   }
 
   private synchronized long countUnavailableBytes(Caller caller) {

@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -105,6 +106,35 @@ class LargeResponseTest {
   void reportsWithLongNamesAreRefusedBeyondTheBudget() throws Exception {
     assertRefusedBeyondBudget(
         "central-3", "POST /v1/query", Json.MAPPER.writeValueAsString(NAMES_QUERY));
+  }
+
+  @Test
+  void largeRequestsAreRefusedBeyondTheirBudget() throws Exception {
+    URI url = URI.create(cluster.nodes.getDirectory().readTopology().getNode("central-1").url());
+    String token = cluster.nodes.createToken(Scope.ADMIN);
+    String smallBody = "{\"from\": \"2026-03-01\", \"to\": \"2026-03-02\"}";
+    String largeBody = smallBody + " ".repeat(4_000_000);
+    byte[] unfinishedRequest =
+        "POST /v1/query HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(token, largeBody.length(), largeBody.substring(0, 100_000))
+            .getBytes(StandardCharsets.UTF_8);
+    List<Socket> sockets = new ArrayList<>();
+    String outcome = sendQuery(token, largeBody);
+    assertThat(outcome).isEqualTo("200");
+    try {
+      while (outcome.equals("200") && sockets.size() < 20) {
+        sockets.add(new Socket(url.getHost(), url.getPort()));
+        sockets.getLast().getOutputStream().write(unfinishedRequest);
+        outcome = sendQuery(token, largeBody);
+      }
+      assertThat(outcome).isEqualTo("429 query_overloaded");
+      assertThat(sendQuery(token, smallBody)).isEqualTo("200");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+    TestCluster.waitUntil(() -> sendQuery(token, largeBody).equals("200"));
   }
 
   @Test
@@ -241,6 +271,15 @@ class LargeResponseTest {
         Map.of(
             "advertisers",
             List.of(Map.of("id", TestCluster.ADVERTISER, "name", name, "creatives", creatives))));
+  }
+
+  private static String sendQuery(String token, String body) throws Exception {
+    return TestCluster.getOutcome(
+        cluster.nodes.sendRequest(
+            cluster
+                .nodes
+                .createRequest("central-1", "/v1/query", token)
+                .POST(HttpRequest.BodyPublishers.ofString(body))));
   }
 
   private static Principal createPrincipal(String tokenId, Set<Long> advertisers) {
