@@ -173,6 +173,10 @@ class ChangeFeedTest {
 
   @Test
   void listsADayThatOnlyTheFirstLoadSaw() {
+    assertListsANewDayOfTheFirstLoad();
+  }
+
+  private void assertListsANewDayOfTheFirstLoad() {
     Event event =
         Event.builder("unacknowledged", START_MS - 100 * DAY_MS, EventType.CLICK, 1).build();
     int hourCount = fetchHourCount(1);
@@ -191,7 +195,7 @@ class ChangeFeedTest {
   void listsADayOfTheFirstLoadThatNoReplicaCouldRecord() {
     cluster.getNodes().forEach(node -> setReadWriter(node, _ -> createFailedWrite()));
 
-    listsADayThatOnlyTheFirstLoadSaw();
+    assertListsANewDayOfTheFirstLoad();
   }
 
   @Test
