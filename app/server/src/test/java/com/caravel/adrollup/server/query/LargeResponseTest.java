@@ -13,6 +13,7 @@ import com.caravel.adrollup.query.output.ReportMetadata;
 import com.caravel.adrollup.query.output.RowWriter;
 import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.server.TestCluster;
+import com.caravel.adrollup.server.auth.Principal;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.billing.BillingCluster;
 import com.caravel.adrollup.server.node.NodeContext;
@@ -23,12 +24,14 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -57,6 +60,8 @@ class LargeResponseTest {
           List.of("clicks"),
           "names",
           true);
+
+  private static final Principal CALLER = createPrincipal("first", Set.of(1L));
 
   private static BillingCluster cluster;
 
@@ -104,12 +109,62 @@ class LargeResponseTest {
   }
 
   @Test
+  void largeRequestsAreRefusedBeyondTheirBudget() throws Exception {
+    URI url = URI.create(cluster.nodes.getDirectory().readTopology().getNode("central-1").url());
+    String token = cluster.nodes.createToken(Scope.ADMIN);
+    String smallBody = "{\"from\": \"2026-03-01\", \"to\": \"2026-03-02\"}";
+    String largeBody = smallBody + " ".repeat(4_000_000);
+    byte[] unfinishedRequest =
+        "POST /v1/query HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(token, largeBody.length(), largeBody.substring(0, 100_000))
+            .getBytes(StandardCharsets.UTF_8);
+    List<Socket> sockets = new ArrayList<>();
+    String outcome = sendQuery(token, largeBody);
+    assertThat(outcome).isEqualTo("200");
+    try {
+      while (outcome.equals("200") && sockets.size() < 20) {
+        sockets.add(new Socket(url.getHost(), url.getPort()));
+        sockets.getLast().getOutputStream().write(unfinishedRequest);
+        outcome = sendQuery(token, largeBody);
+      }
+      assertThat(outcome).isEqualTo("429 query_overloaded");
+      assertThat(sendQuery(token, smallBody)).isEqualTo("200");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+    TestCluster.waitUntil(() -> sendQuery(token, largeBody).equals("200"));
+  }
+
+  @Test
   void responseThatExceedsTheBudgetLeavesMemoryForItsNames() {
     ResponseMemory memory = new ResponseMemory(30 << 20);
 
-    assertThat(memory.createReservation().tryGrow(34 << 20)).isTrue();
-    assertThat(memory.createReservation().tryGrow(memory.getFairShareBytes())).isTrue();
-    assertThat(memory.createReservation().tryGrow(1 << 20)).isFalse();
+    assertThat(memory.createReservation(CALLER).tryGrow(34 << 20)).isTrue();
+    assertThat(memory.createReservation(CALLER).tryGrow(memory.getFairShareBytes())).isTrue();
+    assertThat(memory.createReservation(CALLER).tryGrow(1 << 20)).isFalse();
+  }
+
+  @Test
+  void callerThatFillsTheBudgetLeavesHalfOfItToOthers() {
+    ResponseMemory memory = new ResponseMemory(32 << 20);
+    ResponseMemory.Reservation first = memory.createReservation(CALLER);
+    assertThat(first.tryGrow(8 << 20)).isTrue();
+    assertThat(memory.createReservation(CALLER).tryGrow(24 << 20)).isTrue();
+    Principal other = createPrincipal("other", Set.of(2L));
+    ResponseMemory.Reservation second = memory.createReservation(other);
+
+    assertThat(memory.createReservation(createPrincipal("second", Set.of(1L))).tryGrow(1 << 20))
+        .isFalse();
+    assertThat(memory.hasCapacity(other, 2L)).isTrue();
+    assertThat(second.tryGrow(16 << 20)).isTrue();
+    assertThat(memory.createReservation(createPrincipal("admin", Set.of())).tryGrow(1 << 20))
+        .isFalse();
+
+    first.close();
+    second.close();
+    assertThat(memory.createReservation(CALLER).tryGrow(8 << 20)).isTrue();
   }
 
   @Test
@@ -126,12 +181,13 @@ class LargeResponseTest {
             node.getComponent(AdvertiserCatalog.class),
             List.of(TestCluster.ADVERTISER),
             query,
-            memory)) {
+            memory,
+            CALLER)) {
       RowWriter writer =
           JsonReportWriter.createWriter(ReportMetadata.of(report, names, false), Map.of(), output);
       names.writeRows(report.rows(), writer);
       writer.finishOutput();
-      assertThat(memory.createReservation().tryGrow(28 << 20)).isTrue();
+      assertThat(memory.createReservation(CALLER).tryGrow(28 << 20)).isTrue();
     }
 
     assertThat(Json.MAPPER.readTree(output.toByteArray()).findValuesAsText("creative_name"))
@@ -215,6 +271,19 @@ class LargeResponseTest {
         Map.of(
             "advertisers",
             List.of(Map.of("id", TestCluster.ADVERTISER, "name", name, "creatives", creatives))));
+  }
+
+  private static String sendQuery(String token, String body) throws Exception {
+    return TestCluster.getOutcome(
+        cluster.nodes.sendRequest(
+            cluster
+                .nodes
+                .createRequest("central-1", "/v1/query", token)
+                .POST(HttpRequest.BodyPublishers.ofString(body))));
+  }
+
+  private static Principal createPrincipal(String tokenId, Set<Long> advertisers) {
+    return new Principal("test", tokenId, Set.of(Scope.REPORT), advertisers, 0, Long.MAX_VALUE);
   }
 
   private static String createText(int index) {

@@ -27,7 +27,8 @@ final class XlsxRowWriter implements RowWriter {
   static final int MAX_ROW_COUNT = Worksheet.MAX_ROWS - 1;
 
   private static final long MAX_EXACT_NUMBER = 999_999_999_999_999L;
-  private static final int ROWS_PER_FLUSH = 1_024;
+  private static final int MAX_ROW_HEAP_BYTES = 32 << 10;
+  private static final long ROWS_PER_FLUSH = ExportFormat.BUFFER_HEAP_BYTES / MAX_ROW_HEAP_BYTES;
   private static final int TEXT_WIDTH = 28;
   private static final int NUMBER_WIDTH = 14;
 
@@ -69,6 +70,10 @@ final class XlsxRowWriter implements RowWriter {
   @Override
   public void writeRow(ReportRow row) throws IOException {
     rowIndex++;
+    if (columns.stream().allMatch(column -> column.reader().readValue(row) == null)) {
+      // A sheet omits a row without cells.
+      writeText(0, "");
+    }
     for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
       ReportColumn column = columns.get(columnIndex);
       switch (column.reader().readValue(row)) {
