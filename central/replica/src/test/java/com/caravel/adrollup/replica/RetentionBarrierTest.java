@@ -31,7 +31,7 @@ class RetentionBarrierTest {
     long expectedCount = fixture.getSavedEventCount();
     publishFloor(barrier);
     fixture.writeFor(500);
-    fixture.awaitConvergence(5_000);
+    simulation.runFor(5_000);
 
     assertThat(restartAndCountImpressions()).containsOnly(expectedCount);
   }
