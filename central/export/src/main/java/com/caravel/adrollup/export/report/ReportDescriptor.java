@@ -27,16 +27,11 @@ public record ReportDescriptor(
     return shard.range().contains(HexFormat.fromHexDigitsToLong(reportId, 0, 16));
   }
 
-  /**
-   * Returns the named advertisers, or none if the layout no longer parses, as after a zone's
-   * withdrawal.
-   */
+  /** Returns the named advertisers, ascending, without the cost of {@link #parseLayout}. */
   List<Long> listAdvertisers() {
-    try {
-      return parseLayout().getNamedAdvertisers();
-    } catch (RuntimeException _) {
-      return List.of();
-    }
+    return advertiser != null
+        ? List.of(advertiser)
+        : layout.path("advertiser").valueStream().map(JsonNode::asLong).toList();
   }
 
   /**

@@ -10,6 +10,7 @@ import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.ResolvedQueryCodec;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Shard;
@@ -361,7 +362,7 @@ class AsyncReportServiceTest {
     ReportQuery query =
         StoreCluster.createQuery(
             "'advertiser': " + IntStream.rangeClosed(1, 10_000).boxed().toList());
-    ReportStatus submitted = submitReport(query);
+    ReportStatus submitted = submitReport(QUERY);
     ReportDescriptor first = submitted.descriptor();
     DefinitionFiles files = new DefinitionFiles(cluster.getNode("central-1").environment());
     for (int index = 0; index < 300; index++) {
@@ -371,7 +372,7 @@ class AsyncReportServiceTest {
               null,
               first.submittedAtMs(),
               first.expiresAtMs(),
-              first.layout());
+              ResolvedQueryCodec.encodeQuery(query));
       simulation.await(files.writeDefinition(new ReportDefinition(descriptor, null)));
     }
     long initialHeapBytes = measureLiveHeapBytes();
@@ -380,7 +381,7 @@ class AsyncReportServiceTest {
 
     // The layouts take 60 MB as JSON trees.
     assertThat(measureLiveHeapBytes() - initialHeapBytes).isLessThan(30 << 20);
-    assertMatchesQuery(waitUntilFinished(submitted), query);
+    assertMatchesQuery(waitUntilFinished(submitted), QUERY);
   }
 
   private static long measureLiveHeapBytes() {
