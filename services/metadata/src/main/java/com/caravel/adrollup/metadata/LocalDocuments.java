@@ -70,9 +70,11 @@ final class LocalDocuments {
     }
     if (needsRevision(id)) {
       preserveDisplacedEntry(id);
-      if (id.kind().equals(DocumentId.EXPIRY_KIND)) {
+      // The check before a deletion writes the ledger's last entry again.
+      if (id.kind().equals(DocumentId.EXPIRY_KIND) || id.kind().equals(Ledger.DOCUMENT_KIND)) {
         DiskReserve.writeExpiryFile(disk, getPath(id), content);
-      } else if (id.kind().equals(DocumentId.READ_KIND)) {
+      } else if (id.kind().equals(DocumentId.READ_KIND)
+          || id.kind().equals(DocumentId.REPEATS_KIND)) {
         DiskReserve.runAppend(
             disk, content.length, () -> disk.writeAtomically(getPath(id), content));
       } else {

@@ -12,6 +12,8 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DocumentProtocolTest {
   @Test
@@ -36,15 +38,15 @@ class DocumentProtocolTest {
     assertThat(DocumentProtocol.copyPayload(response)).containsExactly(2);
   }
 
-  @Test
-  void storesARecordOfReadsOnAFullDisk() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {DocumentId.READ_KIND, DocumentId.REPEATS_KIND, Ledger.DOCUMENT_KIND})
+  void storesWhatQueriesAndExpiriesNeedOnAFullDisk(String kind) throws IOException {
     SimulatedDisk disk = new SimulatedDisk(1);
     LocalDocuments documents = new LocalDocuments(disk);
     DiskReserve.fillReserve(disk);
     disk.setTotalBytes(disk.getTotalBytes() - disk.getUsableBytes());
     byte[] content = {1};
-    DocumentId id =
-        new DocumentId(DocumentId.READ_KIND, "name", 1, DocumentId.computeDigest(content));
+    DocumentId id = new DocumentId(kind, "name", 1, DocumentId.computeDigest(content));
 
     documents.writeContent(id, content);
 
