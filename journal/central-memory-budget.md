@@ -61,3 +61,4 @@ From the third on, the checker had a heap of 4 GB, and the archive and backups w
 | The same | 1610236987904076699 | The same | **Passed**: 31.9M events; 45 s. |
 | The same | 2619798662433140041 | The same | **Passed**: 36.2M events; 95 s. |
 | The same | 1610236987904076699 | The same | **Passed**: 33.1M events; 73 s. |
+| 737cbc88 | 1610236987904076699 | The same | **Passed**: 47.5M events; 122 s, and 21 s for the statement with paused nodes and a cut link. |
