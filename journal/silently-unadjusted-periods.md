@@ -10,7 +10,7 @@
 **Fix.** A statement lists such periods in `unadjusted_periods`, and then has format version 3.
 
 If only raw rows have expired, `ExpiredStartRecount` also adjusts each campaign that has no event in the quarter hour of the period's start: its sum is exact without that bound.
-That costs two rollup queries for each such range. It skips a campaign whose earlier adjustments could belong to another period, and an advertiser in an overlap.
+That costs two rollup queries for each such range. It skips a campaign whose billed amounts [could belong to another period](expired-start-refunds-a-predecessor.md), and an advertiser in an overlap.
 
 **Open.** Other changes are still not billed. The stored sum is that of an expired and a retained part. Suppose that it is 1, and the retained part now has one event.
 Either the statement billed that event and nothing is due, or it billed an expired one and 1 is due. Only the event's [time of saving](overlaps-with-different-bounds.md) can differ between these histories.

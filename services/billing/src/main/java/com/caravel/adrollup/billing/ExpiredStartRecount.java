@@ -34,12 +34,6 @@ record ExpiredStartRecount(
           unknownCampaigns.add(adjustment);
         } else if (from.equals(adjustment.periodFrom())) {
           unbilled.subtractRow(adjustment);
-          // While a predecessor had a readable start, its changes could get this period's date.
-          if (index > 0
-              && successor.notes().unadjustedPeriods().stream()
-                  .noneMatch(unadjusted -> unadjusted.from().equals(from))) {
-            unknownCampaigns.add(adjustment);
-          }
         }
       }
     }
@@ -48,10 +42,36 @@ record ExpiredStartRecount(
         .foreignChanges()
         .get(index)
         .forEach(part -> overlappingAdvertisers.add(part.advertiser()));
+    List<BilledPeriod> periods = chain.listPeriods();
     return unbilled.listRows().stream()
         .filter(row -> !period.isEmptyFor(row.advertiser()))
         .filter(row -> !overlappingAdvertisers.contains(row.advertiser()))
         .filter(row -> !unknownCampaigns.contains(row))
+        .filter(row -> !mayIncludePredecessor(periods, index, row.advertiser()))
         .toList();
+  }
+
+  /**
+   * Returns whether {@link StatementChain#listCountedPeriods} may ever have merged the range of
+   * advertiser at index with earlier ones, whose changes its rows or adjustments would then
+   * include.
+   */
+  private boolean mayIncludePredecessor(List<BilledPeriod> periods, int index, long advertiser) {
+    // A statement records its rollup floor, but not its raw floor.
+    Timestamp expiredBefore = statements.get(index).notes().expiredBefore();
+    RetentionFloors mergingFloors =
+        new RetentionFloors(
+            floors.rawFloorMs(), expiredBefore == null ? Long.MIN_VALUE : expiredBefore.epochMs());
+    long fromMs = periods.get(index).getRange(advertiser).fromMs();
+    for (BilledPeriod predecessor : periods.subList(0, index).reversed()) {
+      if (!predecessor.isEmptyFor(advertiser)
+          && predecessor.getRange(advertiser).toMs() == fromMs) {
+        fromMs = predecessor.getRange(advertiser).fromMs();
+        if (mergingFloors.isReadable(fromMs)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 }

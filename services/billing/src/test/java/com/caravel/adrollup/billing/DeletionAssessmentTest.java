@@ -3,8 +3,10 @@ package com.caravel.adrollup.billing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
 import com.caravel.adrollup.query.result.Timestamp;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -202,6 +204,36 @@ class DeletionAssessmentTest {
     StatementStore.checkNoDeletion(billing.settings, billing.settings);
     assertThatThrownBy(() -> StatementStore.checkNoDeletion(initial, billing.settings))
         .hasFieldOrPropertyWithValue("code", "retention_changed");
+  }
+
+  @Test
+  void expiredStartRefundsNoPredecessorChangeInTheRows() throws Exception {
+    String january = billing.createStatement("2026-01-01", JANUARY_END);
+    billing.addCharge(1, "2026-01-20T10:00:00Z", 5_000);
+    billing.setFloors("2026-02-10", "");
+    String february = billing.createStatement(JANUARY_END, "2026-03-01", "previous", january);
+    billing.setFloors("2026-02-10", "2026-01-05");
+
+    String march = billing.createStatement("2026-03-01", "2026-04-01", "previous", february);
+
+    assertThat(billing.listBilledCosts()).containsExactly(5_000L);
+    assertThat(billing.getStatement(march).notes().unadjustedPeriods()).hasSize(1);
+  }
+
+  @Test
+  void expiredStartRefundsNoPredecessorChangeInTheAdjustments() throws Exception {
+    billing.catalog.add(
+        new AdvertiserEntry("2", null, null, "Asia/Tokyo", false, Map.of(), Map.of(), Map.of()));
+    String january = billing.createStatement("2026-01-01", JANUARY_END);
+    String february = billing.createStatement(JANUARY_END, "2026-03-01", "previous", january);
+    billing.addCharge(1, "2026-01-20T10:00:00Z", 5_000);
+    billing.setFloors("2026-02-10", "2026-01-01");
+    String march = billing.createStatement("2026-03-01", "2026-04-01", "previous", february);
+    billing.setFloors("2026-02-10", "2026-01-02");
+
+    billing.createStatement("2026-04-01", "2026-05-01", "previous", march);
+
+    assertThat(billing.listBilledCosts()).containsExactly(5_000L);
   }
 
   private static List<Long> listCosts(UnbilledAmounts.Exposure exposure) {
