@@ -170,6 +170,41 @@ public final class StatementRequest {
     return terms;
   }
 
+  /**
+   * Throws {@code currency_changed} if a replacement with terms keeps a currency other than that of
+   * catalogTerms, and its bounds would move event times between the two currencies. May block.
+   */
+  void checkCurrencyBounds(PeriodTerms terms, PeriodTerms catalogTerms, StatementIndex index)
+      throws IOException, InterruptedException {
+    if (replaces == null || index.getSummary(replaces).replacedBy() != null) {
+      return;
+    }
+    PeriodTerms replaced = index.readTerms(replaces);
+    for (AdvertiserBounds bounds : terms.boundsByAdvertiser().values()) {
+      AdvertiserBounds billed = replaced.getBounds(bounds.advertiser());
+      String catalogCurrency = catalogTerms.getBounds(bounds.advertiser()).currency();
+      boolean areBothEmpty = bounds.from().equals(bounds.to()) && billed.from().equals(billed.to());
+      if (!Objects.equals(bounds.currency(), catalogCurrency)
+          && !areBothEmpty
+          && (!bounds.to().equals(billed.to())
+              || bounds.from().epochMs() > billed.from().epochMs())) {
+        throw new ServiceException(
+            ErrorCategory.CONFLICT,
+            "currency_changed",
+            "replaces=%s bills advertiser=%d from=%s to=%s in currency=%s, but the catalog has currency=%s, so from=%s to=%s would relabel the amounts in between. Keep the billed bounds, or first upload the advertiser's former catalog entry."
+                .formatted(
+                    replaces,
+                    bounds.advertiser(),
+                    billed.from(),
+                    billed.to(),
+                    billed.currency(),
+                    catalogCurrency,
+                    bounds.from(),
+                    bounds.to()));
+      }
+    }
+  }
+
   /** Returns from in zone, or {@link Long#MIN_VALUE} if no count can start there any more. */
   long resolveCountableStartMs(String zone, Settings settings) {
     long fromMs = resolveRange(zone).fromMs();

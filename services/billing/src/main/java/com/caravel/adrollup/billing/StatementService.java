@@ -67,11 +67,13 @@ public final class StatementService {
     Settings settings = environment.settings();
     StatementChain chain = index.readPrecedingChain(request, settings);
     List<AdvertiserEntry> entries = catalog.listAllEntries();
-    PeriodTerms requested = request.selectCurrencies(request.resolveTerms(entries, chain), index);
+    PeriodTerms catalogTerms = request.resolveTerms(entries, chain);
+    PeriodTerms requested = request.selectCurrencies(catalogTerms, index);
     PeriodTerms available =
         index.excludeOtherChains(
             requested, zone -> request.resolveCountableStartMs(zone, settings));
     PeriodTerms terms = request.skipExpiredTimes(available, chain, settings);
+    request.checkCurrencyBounds(terms, catalogTerms, index);
     if (index.listWithPeriod(terms.period()).isEmpty()) {
       // The store checks this again. Failing now saves the reconciliation and the queries.
       index.checkSuccessor(terms, chain);

@@ -38,6 +38,20 @@ class CatalogTermsTest {
         .containsExactly(expectedCurrency);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2026-01-01, 2026-01-15", "2026-01-01, 2026-02-20", "2026-01-25, 2026-02-01"})
+  void replacementInTheBilledCurrencyCannotMoveTimesToAnotherCurrency(String from, String to)
+      throws Exception {
+    String id = createStatementBeforeCurrencyChange();
+
+    assertThatThrownBy(
+            () -> billing.createStatement(from, to, "replaces", id, "change_currency", false))
+        .hasFieldOrPropertyWithValue("code", "currency_changed");
+
+    setCatalogEntry("GBP", "UTC");
+    billing.createStatement(from, to, "replaces", id, "change_currency", false);
+  }
+
   @Test
   @ExpectedToFail(
       value = "An advertiser without a catalog entry is billed in UTC",

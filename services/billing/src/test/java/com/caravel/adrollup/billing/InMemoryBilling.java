@@ -174,7 +174,8 @@ final class InMemoryBilling implements TotalsSource {
       throws IOException, InterruptedException {
     StatementIndex index = createIndex();
     StatementChain chain = index.readPrecedingChain(request, settings);
-    PeriodTerms requested = request.selectCurrencies(request.resolveTerms(catalog, chain), index);
+    PeriodTerms catalogTerms = request.resolveTerms(catalog, chain);
+    PeriodTerms requested = request.selectCurrencies(catalogTerms, index);
     PeriodTerms terms = requested;
     PeriodTerms available = requested;
     if (excludesOtherChains) {
@@ -182,6 +183,7 @@ final class InMemoryBilling implements TotalsSource {
           index.excludeOtherChains(
               requested, zone -> request.resolveCountableStartMs(zone, settings));
       terms = request.skipExpiredTimes(available, chain, settings);
+      request.checkCurrencyBounds(terms, catalogTerms, index);
       index.checkSuccessor(terms, chain);
     } else {
       chain = new StatementChain(chain.lastId(), chain.statements());
