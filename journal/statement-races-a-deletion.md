@@ -11,6 +11,6 @@ for older topologies. An expiry of only rollups had no fence, so every expiry no
 
 **Cost.** No statement can be created during a deletion, or after a killed command until it is run again. An expiry of only rollups takes one more topology version.
 
-**Not tested.** A node that pauses inside an append for the whole deletion. That append fails, but its entry may still be stored.
+**Not tested.** A node that pauses inside an append for the whole deletion. [Its vote is decided](pending-vote-after-a-purge.md) as a killed node's is.
 
 **Tests.** `DeletionGateTest.statementWaitsForAPendingPurge`, `RetentionCommandTest.expiryOfOnlyRollupsHoldsBackStatementsUntilItEnds`, and `DeletionAssessmentTest.statementThatWasComputedBeforeAnExpiryIsNotStoredAfterIt`.

@@ -8,11 +8,13 @@ import com.caravel.adrollup.model.Json;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,15 +38,17 @@ public final class BilledCurrencies implements CurrencyHistory.BilledCurrencyRea
 
   @Override
   public Map<Long, NavigableMap<Long, String>> readCurrencies() throws IOException {
-    Map<String, Summary> summariesById = new LinkedHashMap<>();
-    for (String entry : ledger.listLocalEntries()) {
-      Summary summary =
-          summariesByEntry.containsKey(entry) ? summariesByEntry.get(entry) : readSummary(entry);
-      if (summary != null) {
-        summariesByEntry.put(entry, summary);
-        summariesById.remove(summary.replaces());
-        summariesById.put(summary.id(), summary);
-      }
+    SequencedMap<String, Summary> summariesById = new LinkedHashMap<>();
+    // The successors of a lost statement are valid, but have only displaced entries.
+    List<Summary> summaries = readSummaries(ledger.listLocalDisplacedEntries());
+    for (DocumentId cancellation :
+        documents.listLocalDocuments(CurrencyHistory.CANCELLATION_KIND)) {
+      summaries.removeIf(summary -> summary.id().equals(cancellation.name()));
+    }
+    summaries.addAll(readSummaries(ledger.listLocalEntries()));
+    for (Summary summary : summaries) {
+      summariesById.remove(summary.replaces());
+      summariesById.putLast(summary.id(), summary);
     }
     Map<Long, NavigableMap<Long, String>> currencies = new HashMap<>();
     for (Summary summary : summariesById.values()) {
@@ -55,6 +59,19 @@ public final class BilledCurrencies implements CurrencyHistory.BilledCurrencyRea
       }
     }
     return currencies;
+  }
+
+  private List<Summary> readSummaries(List<String> entries) throws IOException {
+    List<Summary> summaries = new ArrayList<>();
+    for (String entry : entries) {
+      Summary summary =
+          summariesByEntry.containsKey(entry) ? summariesByEntry.get(entry) : readSummary(entry);
+      if (summary != null) {
+        summariesByEntry.put(entry, summary);
+        summaries.add(summary);
+      }
+    }
+    return summaries;
   }
 
   /** Returns null until this node has copied the statement of a ledger entry. */

@@ -62,10 +62,14 @@ final class DeletionAssessment {
 
   Exposure computeExposure(StatementIndex index, TotalsSource totals, Map<Long, String> currencies)
       throws IOException, InterruptedException {
-    List<StatementChain> chains =
-        index.readChains(advertiser).stream()
-            .sorted(Comparator.comparingInt(DeletionAssessment::getPrecedence))
-            .toList();
+    List<StatementChain> chains = new ArrayList<>(index.readChains(advertiser));
+    for (StatementSummary orphan : index.listOrphans()) {
+      if (advertiser == null || orphan.period().coversAdvertiser(advertiser)) {
+        chains.add(StatementChain.createEmptyPredecessor(index.readTerms(orphan.id())));
+        addLostStatementObstacle(orphan);
+      }
+    }
+    chains.sort(Comparator.comparingInt(DeletionAssessment::getPrecedence));
     List<List<BilledPeriod>> periodsByChain =
         chains.stream().map(StatementChain::listPeriods).toList();
     for (int chainIndex = 0; chainIndex < chains.size(); chainIndex++) {
@@ -168,6 +172,20 @@ final class DeletionAssessment {
           range,
           "Without raw rows, the successor of statement id=%s could not be counted, because a bound is not on a quarter hour. Create it first, with an end on a quarter hour"
               .formatted(chain.lastId()));
+    }
+  }
+
+  /** The lost statement's start is unknown, so any retained event may be needed to recreate it. */
+  private void addLostStatementObstacle(StatementSummary orphan) {
+    Long ownAdvertiser = orphan.period().advertiser();
+    TimeRange range = new TimeRange(Math.max(0, floors.rollupFloorMs()), raisedFloors.rawFloorMs());
+    if (!BilledPeriod.isEmpty(range)
+        && !raisedFloors.equals(floors)
+        && (ownAdvertiser == null || !isPurged(ownAdvertiser))) {
+      addObstacle(
+          range,
+          "The statement id=%s follows previous=%s, which is lost. Create that statement again first, and replace its successor if the id differs"
+              .formatted(orphan.id(), orphan.period().previous()));
     }
   }
 

@@ -33,6 +33,28 @@ record StatementChain(
         Collections.nCopies(statements.size(), List.of()));
   }
 
+  /** Returns a chain that bills nothing, and that ends where terms start. */
+  static StatementChain createEmptyPredecessor(PeriodTerms terms) {
+    PeriodTerms empty =
+        terms.withRanges(
+            terms
+                .toBilledPeriod()
+                .mapRanges(range -> new TimeRange(range.fromMs(), range.fromMs())));
+    return new StatementChain(
+        terms.period().previous(),
+        List.of(
+            new Statement(
+                Statement.FORMAT_VERSION,
+                empty.period(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.copyOf(empty.boundsByAdvertiser().values()),
+                List.of(),
+                StatementNotes.NONE,
+                List.of())));
+  }
+
   @Nullable PeriodTerms findLastTerms() {
     return statements.isEmpty() ? null : statements.getLast().getTerms();
   }

@@ -167,6 +167,17 @@ public final class StatementIndex {
         .toList();
   }
 
+  /**
+   * Returns the valid statements whose previous is lost. {@link #readChains} omits their chains.
+   */
+  List<StatementSummary> listOrphans() {
+    return streamCurrent()
+        .filter(
+            summary ->
+                summary.period().previous() != null && !hasStatement(summary.period().previous()))
+        .toList();
+  }
+
   /** Returns the chains that cover advertiser, or all for null. */
   List<StatementChain> readChains(@Nullable Long advertiser)
       throws IOException, InterruptedException {

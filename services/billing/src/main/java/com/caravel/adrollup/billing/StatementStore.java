@@ -3,6 +3,7 @@ package com.caravel.adrollup.billing;
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.metadata.Ledger;
+import com.caravel.adrollup.metadata.catalog.CurrencyHistory;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
@@ -44,7 +45,7 @@ public final class StatementStore implements StatementSource {
   static final String CONTENT_KIND = "statement-content";
   static final String ORIGINAL_KIND = "statement-original";
   private static final String POSITION_KIND = "statement-position";
-  private static final String CANCELLATION_KIND = "statement-cancellation";
+  private static final String CANCELLATION_KIND = CurrencyHistory.CANCELLATION_KIND;
   private static final int CANCELLATION_FORMAT_VERSION = 1;
   private static final int ENTRY_FORMAT_VERSION = 1;
   private static final int POSITION_FORMAT_VERSION = 1;
@@ -88,7 +89,7 @@ public final class StatementStore implements StatementSource {
    * Works like {@link #readIndex}, but no append under an older topology can succeed afterwards.
    */
   StatementIndex readFinalIndex() throws IOException, InterruptedException {
-    var _ = ledger.takeSnapshot();
+    ledger.fenceOlderAppends();
     return readIndex();
   }
 

@@ -30,7 +30,7 @@ public final class Ledger {
   public static final String DOCUMENT_KIND = "ledger";
 
   /** Immutable copies of entries that another lineage has replaced, named SEQUENCE-DIGEST. */
-  private static final String DISPLACED_KIND = "displaced-ledger";
+  public static final String DISPLACED_KIND = "displaced-ledger";
 
   private static final int DISPLACED_NAME_DIGEST_LENGTH = 32;
 
@@ -41,6 +41,7 @@ public final class Ledger {
   private final DocumentStore documents;
   private final LedgerAgreement agreement;
   private final Map<String, String> entriesByDigest = new ConcurrentHashMap<>();
+  private volatile long fencedTopologyVersion = -1;
   private volatile long announcedTopologyVersion = -1;
 
   public Ledger(NodeEnvironment environment, DocumentStore documents) {
@@ -80,9 +81,7 @@ public final class Ledger {
   public List<String> listDisplacedEntries() throws IOException, InterruptedException {
     // An append can move an entry from the first listing to the second.
     List<DocumentId> revisions = documents.listCompletely(DOCUMENT_KIND);
-    List<DocumentId> ids = new ArrayList<>(documents.listCompletely(DISPLACED_KIND));
-    ids.addAll(revisions.subList(dropAbandoned(revisions).size(), revisions.size()));
-    ids.sort(Comparator.comparing(DocumentId::name));
+    List<DocumentId> ids = selectDisplaced(revisions, documents.listCompletely(DISPLACED_KIND));
     List<String> entries = new ArrayList<>();
     for (DocumentId id : ids) {
       String entry = findEntry(id);
@@ -90,6 +89,20 @@ public final class Ledger {
         throw createMissingEntryError(id.name());
       }
       entries.add(entry);
+    }
+    return entries;
+  }
+
+  /**
+   * Returns the part of {@link #listDisplacedEntries} that this node has. It asks no other node.
+   */
+  public List<String> listLocalDisplacedEntries() throws IOException {
+    List<String> entries = new ArrayList<>();
+    for (DocumentId id :
+        selectDisplaced(
+            documents.listLocalDocuments(DOCUMENT_KIND),
+            documents.listLocalDocuments(DISPLACED_KIND))) {
+      Optional.ofNullable(findEntry(id)).ifPresent(entries::add);
     }
     return entries;
   }
@@ -137,6 +150,23 @@ public final class Ledger {
         && entries.get(entryCount).equals(entry);
   }
 
+  /**
+   * Ensures that no append that began under an older topology adds an entry after this call, unless
+   * the ledger is empty. It repeats the last entry, which takes the sequence number of a pending
+   * vote or completes that vote. Readers must treat the repetition as a no-op.
+   */
+  public void fenceOlderAppends() throws IOException, InterruptedException {
+    Snapshot snapshot = takeSnapshot();
+    while (!snapshot.entries().isEmpty()
+        && fencedTopologyVersion != snapshot.topology().version()) {
+      if (appendEntry(snapshot, snapshot.entries().getLast())) {
+        fencedTopologyVersion = snapshot.topology().version();
+        return;
+      }
+      snapshot = takeSnapshot();
+    }
+  }
+
   /** Returns whether revision is an entry that successor, of a later lineage, differs from. */
   public static boolean isDisplacedBy(DocumentId revision, DocumentId successor) {
     return revision.kind().equals(DOCUMENT_KIND)
@@ -149,6 +179,14 @@ public final class Ledger {
     String digest = revision.digest();
     String name = revision.name() + '-' + digest.substring(0, DISPLACED_NAME_DIGEST_LENGTH);
     return new DocumentId(DISPLACED_KIND, name, 0, digest);
+  }
+
+  private static List<DocumentId> selectDisplaced(
+      List<DocumentId> revisions, List<DocumentId> displacedCopies) {
+    List<DocumentId> ids = new ArrayList<>(displacedCopies);
+    ids.addAll(revisions.subList(dropAbandoned(revisions).size(), revisions.size()));
+    ids.sort(Comparator.comparing(DocumentId::name));
+    return ids;
   }
 
   private List<DocumentId> listRevisions() throws IOException, InterruptedException {

@@ -308,6 +308,45 @@ class DocumentRecoveryTest {
   }
 
   @Test
+  void chainWhoseFirstStatementIsLostBlocksDeletions() throws Exception {
+    storeSuccessorOfLostStatement();
+
+    JsonNode exposure = fetchJson("/v1/unbilled", null);
+
+    assertThat(exposure.get("rows")).isNotEmpty();
+    assertThat(exposure.get("obstacles").toString()).contains(LOST_ID);
+    assertThat(fetchJson("/v1/unbilled?before=2026-02-01", null).get("obstacles")).hasSize(1);
+    // A rolling window lowers its floor to the obstacle's from, and must terminate there.
+    assertThat(exposure.at("/obstacles/0/from").asText()).startsWith("1970-01-01");
+    assertThat(fetchJson("/v1/unbilled?before=1970-01-01", null).path("obstacles")).isEmpty();
+  }
+
+  @Test
+  void reportKeepsTheCurrencyOfALostStatementsSuccessor() throws Exception {
+    fetchJson(
+        "/v1/catalog",
+        Map.of(
+            "advertisers",
+            List.of(Map.of("id", Long.toString(TestCluster.ADVERTISER), "currency", "JPY"))));
+    storeSuccessorOfLostStatement();
+
+    JsonNode report =
+        fetchJson(
+            "/v1/query",
+            Map.of(
+                "from",
+                "2026-03-01",
+                "to",
+                "2026-04-01",
+                "group_by",
+                List.of("currency"),
+                "metrics",
+                List.of("cost_micros")));
+
+    assertThat(report.get("rows").findValuesAsText("currency")).containsExactly("GBP");
+  }
+
+  @Test
   void lostLedgerEntryIsRebuiltFromItsStatement() throws Exception {
     String marchId = fetchJson(STATEMENTS, MARCH).get("id").asText();
     String aprilId = storeContent(marchId, 4, "previous", marchId);
@@ -329,6 +368,32 @@ class DocumentRecoveryTest {
 
     assertThat(fetchJson(VALID_STATEMENTS, null).findValuesAsText("id"))
         .containsExactly(marchId, aprilId, mayId);
+  }
+
+  /** Stores a statement for March in GBP whose previous is LOST_ID. */
+  private void storeSuccessorOfLostStatement() throws Exception {
+    ObjectNode period = createMonthRequest(3, LOST_ID).put("time_zone", "UTC");
+    ObjectNode bounds =
+        period.deepCopy().put("advertiser", TestCluster.ADVERTISER).put("currency", "GBP");
+    bounds.remove("previous");
+    byte[] content =
+        Json.toBytes(
+            Map.of(
+                "format_version",
+                2,
+                "period",
+                period,
+                "rows",
+                List.of(),
+                "adjustments",
+                List.of(),
+                "data_loss",
+                List.of(),
+                "bounds",
+                List.of(bounds)));
+    String id = DocumentId.computeDigest(content);
+    getDocuments().putDocument("statement-content", id, 0, content);
+    storeDisplacedEntry(2, id);
   }
 
   /** Stores a statement for month without rows or a ledger entry, and returns its id. */

@@ -2,6 +2,8 @@ package com.caravel.adrollup.server.billing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.metadata.DocumentId;
+import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.mirror.MirrorSettings;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -15,6 +17,8 @@ import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.paxos.PaxosProposer;
+import com.caravel.adrollup.transport.paxos.PaxosProtocol;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.OutputStream;
 import java.net.Socket;
@@ -31,6 +35,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The checks before a statement or a deletion must see every acknowledged event. */
 class DeletionGateTest {
@@ -121,6 +126,19 @@ class DeletionGateTest {
   }
 
   @Test
+  void pendingLedgerVoteIsDecidedBeforeAPurge(@TempDir Path root) throws Exception {
+    assertPendingVoteIsDecided(root, 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An empty ledger has no entry to repeat",
+      withExceptions = AssertionError.class)
+  void pendingFirstLedgerVoteIsDecidedBeforeAPurge(@TempDir Path root) throws Exception {
+    assertPendingVoteIsDecided(root, 0);
+  }
+
+  @Test
   void reportCountsNoPartOfAnAdvertiserWhileShardsApplyItsPurge(@TempDir Path root)
       throws Exception {
     try (BillingCluster cluster = new BillingCluster(root, Map.of(), 2)) {
@@ -158,6 +176,66 @@ class DeletionGateTest {
 
       assertThat(outcomes.getFirst()).isIn("503 shard_unavailable", "clicks=0");
       assertThat(outcomes.getLast()).isEqualTo("clicks=0");
+    }
+  }
+
+  /** Leaves the vote after entryCount entries as a coordinator does that is killed during it. */
+  private static void assertPendingVoteIsDecided(Path root, int entryCount) throws Exception {
+    try (BillingCluster cluster = new BillingCluster(root)) {
+      NodeEnvironment central = cluster.nodes.getContext("central-1").getEnvironment();
+      DocumentStore documents =
+          cluster.nodes.getContext("central-1").getComponent(DocumentStore.class);
+      for (int index = 0; index < entryCount; index++) {
+        cluster.fetchJson(
+            "central-1",
+            "/v1/statements",
+            Map.of("from", "2026-01-01", "to", "2026-02-01", "advertiser", index + 1));
+      }
+      Map<String, String> period =
+          Map.of("from", "2026-03-01T00:00:00Z", "to", "2026-04-01T00:00:00Z", "time_zone", "UTC");
+      byte[] content =
+          Json.toBytes(
+              Map.of(
+                  "format_version",
+                  2,
+                  "period",
+                  period,
+                  "rows",
+                  List.of(),
+                  "adjustments",
+                  List.of(),
+                  "data_loss",
+                  List.of()));
+      String id = DocumentId.computeDigest(content);
+      documents.putDocument("statement-content", id, 0, content);
+      String entry =
+          Json.MAPPER.writeValueAsString(
+              Map.of(
+                  "format_version",
+                  1,
+                  "id",
+                  id,
+                  "created_at",
+                  "2026-04-02T00:00:00Z",
+                  "period",
+                  period));
+      Futures.await(
+          Futures.composeOn(
+              central.loop(),
+              () ->
+                  new PaxosProposer(central, new PaxosProtocol("ledger"))
+                      .chooseValue(
+                          PaxosProtocol.getAcceptors(central.topology()),
+                          entryCount + 1L,
+                          entry,
+                          String.class)));
+
+      cluster.installSetting(RetentionSettings.PURGING_ADVERTISERS.key(), "7");
+      cluster.fetchJson("central-2", "/v1/unbilled?advertiser=7", null);
+
+      assertThat(cluster.fetchJson("central-2", "/v1/statements", null).findValuesAsText("id"))
+          .hasSize(entryCount + 1)
+          .contains(id);
     }
   }
 

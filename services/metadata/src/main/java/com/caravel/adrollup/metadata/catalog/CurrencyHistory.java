@@ -21,6 +21,9 @@ public final class CurrencyHistory {
   /** The kind of the documents to which ledger entries refer. */
   public static final String STATEMENT_KIND = "statement-content";
 
+  /** The kind of the documents that cancel displaced ledger entries, named by statement id. */
+  public static final String CANCELLATION_KIND = "statement-cancellation";
+
   /** Reads this node's statements. */
   @FunctionalInterface
   public interface BilledCurrencyReader {
@@ -49,10 +52,12 @@ public final class CurrencyHistory {
   public Map<Long, List<CurrencyPeriod>> readPeriods() throws IOException, InterruptedException {
     List<DocumentId> revisions =
         new ArrayList<>(documents.listLocalDocuments(Ledger.DOCUMENT_KIND));
+    revisions.addAll(documents.listLocalDocuments(Ledger.DISPLACED_KIND));
     if (revisions.isEmpty()) {
       return Map.of();
     }
     revisions.addAll(documents.listLocalDocuments(STATEMENT_KIND));
+    revisions.addAll(documents.listLocalDocuments(CANCELLATION_KIND));
     revisions.addAll(documents.listLocalDocuments(AdvertiserCatalog.DOCUMENT_KIND));
     return updatePeriods(revisions);
   }
