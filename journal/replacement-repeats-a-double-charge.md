@@ -21,6 +21,7 @@ Where such a period is the whole overlap, those adjustments give the amount with
 | Store sums for every count time | A chain may have no successor to store them in before the expiry, and 0.2.0 stored none. |
 | Derive the expired part from the billed sum and the retained part | A later event of the retained part without a time of saving would never be billed. |
 
-**Cost.** Case 2 is refused; the chain can still be continued. Statements of 0.1.0 have no count time, so case 1 remains for them, like [other changes without a time of saving](overlaps-with-different-bounds.md).
+**Cost.** Case 2 is refused; the chain can still be continued. Statements of 0.1.0 have no count time, and [their sums do not tell](overlaps-with-different-bounds.md) one change in the overlap from two outside it.
+So replacing one gets `statement_conflict` if the other chain has adjusted one of the same campaigns, unless that chain adjusts the whole period.
 
 **Tests.** The replacement cases of `ChainOwnershipTest`. `BillingModelTest` had expected case 1. It now allows only the excess in valid statements of 0.2.0, and also replaces them after deletions.

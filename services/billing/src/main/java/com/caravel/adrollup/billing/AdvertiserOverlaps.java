@@ -5,7 +5,11 @@ import com.caravel.adrollup.model.query.TimeRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One advertiser's part of {@link StoredOverlaps}.
@@ -90,6 +94,36 @@ record AdvertiserOverlaps(long advertiser, List<Count> counts) {
       }
     }
     return changes;
+  }
+
+  /**
+   * Returns a cancelled adjustment that a recount would repeat, and whose campaign an overlapping
+   * chain has adjusted too, or null. The maps have the adjustments that follow each statement id.
+   */
+  @Nullable StatementRow findCommonAdjustment(
+      Map<String, List<StatementRow>> cancelledById, Map<String, List<StatementRow>> validById) {
+    for (Count count : counts) {
+      if (count.isCeded()) {
+        continue;
+      }
+      Set<StatementRow> campaigns = new TreeSet<>(StatementRow.KEY_ORDER);
+      listOverlapping(count)
+          .forEach(other -> campaigns.addAll(selectAdjustments(other, validById)));
+      for (StatementRow row : selectAdjustments(count, cancelledById)) {
+        if (campaigns.contains(row)) {
+          return row;
+        }
+      }
+    }
+    return null;
+  }
+
+  private List<StatementRow> selectAdjustments(
+      Count count, Map<String, List<StatementRow>> adjustmentsById) {
+    return adjustmentsById.getOrDefault(count.getId(), List.of()).stream()
+        .filter(row -> row.advertiser() == advertiser)
+        .filter(row -> row.periodFrom() == null || count.entry().isPeriodOf(row))
+        .toList();
   }
 
   private ForeignChanges createChanges(

@@ -449,7 +449,7 @@ public final class StatementIndex {
     }
   }
 
-  private static ServiceException createConflict(String detail) {
+  static ServiceException createConflict(String detail) {
     return new ServiceException(ErrorCategory.CONFLICT, "statement_conflict", detail);
   }
 }

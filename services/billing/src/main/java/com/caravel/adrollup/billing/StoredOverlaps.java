@@ -124,15 +124,45 @@ record StoredOverlaps(Map<Long, AdvertiserOverlaps> overlapsByAdvertiser) {
                 .checkAmountsKnown());
   }
 
-  /** Returns, for each of ids, all adjustments of its chain's later statements in cancelled. */
+  /**
+   * Throws {@code statement_conflict} if replaced has format version 1, and an overlapping chain
+   * has adjusted one of the campaigns that it adjusts. Without times of saving, a recount cannot
+   * tell whether both billed the same change. These overlaps must be those after the replacement.
+   * May block.
+   */
+  void checkVersion1Replacement(
+      StatementSource store, Map<String, StatementSummary> summariesById, StatementSummary replaced)
+      throws IOException, InterruptedException {
+    if (replaced.createdAt() != null) {
+      return;
+    }
+    Set<String> ids = new HashSet<>();
+    overlapsByAdvertiser
+        .values()
+        .forEach(overlaps -> overlaps.counts().forEach(count -> ids.add(count.getId())));
+    List<StatementSummary> valid =
+        summariesById.values().stream().filter(summary -> summary.replacedBy() == null).toList();
+    var cancelledById = readAdjustmentsByPredecessor(store, summariesById, List.of(replaced), ids);
+    var validById = readAdjustmentsByPredecessor(store, summariesById, valid, ids);
+    for (AdvertiserOverlaps overlaps : overlapsByAdvertiser.values()) {
+      StatementRow row = overlaps.findCommonAdjustment(cancelledById, validById);
+      if (row != null) {
+        throw StatementIndex.createConflict(
+            "replaces=%s and an overlapping chain both adjust campaign=%d of advertiser=%d. Release 0.1.0 stored no times of saving, so the replacement could bill a change twice. Continue the chain with previous instead, and compare both chains' invoices with a report."
+                .formatted(replaced.id(), row.campaign(), row.advertiser()));
+      }
+    }
+  }
+
+  /** Returns, for each of ids, all adjustments of its chain's later statements in successors. */
   private static Map<String, List<StatementRow>> readAdjustmentsByPredecessor(
       StatementSource store,
       Map<String, StatementSummary> summariesById,
-      List<StatementSummary> cancelled,
+      List<StatementSummary> successors,
       Set<String> ids)
       throws IOException, InterruptedException {
     Map<String, List<StatementRow>> adjustmentsById = new HashMap<>();
-    for (StatementSummary summary : cancelled) {
+    for (StatementSummary summary : successors) {
       List<String> predecessorIds =
           Stream.iterate(
                   summariesById.get(summary.period().previous()),

@@ -3,6 +3,7 @@ package com.caravel.adrollup.billing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -298,6 +299,39 @@ class ChainOwnershipTest {
     billing.createStatement("2026-03-01", "2026-04-01", "previous", february);
 
     assertThat(billing.listBilledCosts()).containsExactly(5_000L);
+  }
+
+  @Test
+  void refusesAReplacementThatCouldRepeatADoubleChargeOfFormatVersion1() {
+    String successor = addVersion1Overlap(true);
+
+    assertThatThrownBy(
+            () ->
+                billing.createStatement(
+                    "2026-04-15", "2026-05-15", "advertiser", 1, "replaces", successor))
+        .hasFieldOrPropertyWithValue("code", "statement_conflict")
+        .hasMessageContainingAll("0.1.0", "campaign=0", "advertiser=1");
+  }
+
+  @Test
+  void replacesTheOnlyAdjustmentOfFormatVersion1InAnOverlap() throws Exception {
+    String successor = addVersion1Overlap(false);
+
+    billing.createStatement("2026-04-15", "2026-05-15", "advertiser", 1, "replaces", successor);
+
+    assertThat(billing.listBilledCosts()).containsExactly(5_000L);
+  }
+
+  /** Returns the id of an own statement of release 0.1.0 that adjusts an overlap. */
+  private String addVersion1Overlap(boolean isAdjustedTwice) {
+    String january = billing.addVersion1Statement("2026-01-01", "2026-02-01", null, List.of());
+    String own = billing.addVersion1Statement("2026-01-15", "2026-04-15", 1L, null, List.of());
+    billing.addCharge(1, "2026-01-20T00:00:00Z", 5_000);
+    List<StatementRow> adjustments = List.of(InMemoryBilling.createRow(1, 0, 5_000));
+    if (isAdjustedTwice) {
+      billing.addVersion1Statement("2026-02-01", "2026-03-01", january, adjustments);
+    }
+    return billing.addVersion1Statement("2026-04-15", "2026-05-15", 1L, own, adjustments);
   }
 
   @Test

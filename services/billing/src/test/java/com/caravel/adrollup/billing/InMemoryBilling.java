@@ -65,12 +65,22 @@ final class InMemoryBilling implements TotalsSource {
   /** Stores a statement of release 0.1.0 for all advertisers, without rows. */
   String addVersion1Statement(
       String from, String to, @Nullable String previous, List<StatementRow> adjustments) {
+    return addVersion1Statement(from, to, null, previous, adjustments);
+  }
+
+  /** Stores a statement of release 0.1.0 for advertiser, or for all if it is null, without rows. */
+  String addVersion1Statement(
+      String from,
+      String to,
+      @Nullable Long advertiser,
+      @Nullable String previous,
+      List<StatementRow> adjustments) {
     StatementPeriod period =
         new StatementPeriod(
             Timestamp.parse(from + "T00:00:00Z"),
             Timestamp.parse(to + "T00:00:00Z"),
             "UTC",
-            null,
+            advertiser,
             previous,
             null);
     return storeStatement(
