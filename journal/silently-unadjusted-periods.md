@@ -16,7 +16,8 @@ That costs two rollup queries for each such range. It skips a campaign whose bil
 Either the statement billed that event and nothing is due, or it billed an expired one and 1 is due. Only the event's [time of saving](overlaps-with-different-bounds.md) can differ between these histories.
 It has none at feature level 1, and the same one if a cut-off site held it, so no rule is exact.
 
-For other events that time would decide. This was not built: it needs a scan of all advertisers' raw rows in the period, on one thread of each shard, for which the chain would wait.
+A raw scan that bills what was saved after the statement's `created_at` was rejected without being built, because nothing stored tells whether an event's time is usable. The two times come from different clocks:
+if a site's is ahead, an event that the statement has read is billed again. And the later void of an event that a cut-off site held refunds an amount that was never billed. Both would replace a listed omission with a wrong invoice.
 `DeletionAssessmentTest.adjustsAPeriodWhoseFirstRollupsAnUnguardedExpiryHasDeleted` is expected to fail.
 
 **Tests.** `DeletionAssessmentTest`.

@@ -23,6 +23,11 @@ record BilledPeriod(
     return rangesByAdvertiser.getOrDefault(advertiserId, defaultRange);
   }
 
+  /** Returns the range of advertiserId, or defaultRange for null. */
+  TimeRange selectRange(@Nullable Long advertiserId) {
+    return advertiserId == null ? defaultRange : getRange(advertiserId);
+  }
+
   boolean coversAdvertiser(long advertiserId) {
     return advertiser == null || advertiser == advertiserId;
   }

@@ -36,7 +36,7 @@ final class ChainBalance {
 
   private final OverlapTotals overlapTotals;
   private final List<ForeignChanges> unstoredChanges = new ArrayList<>();
-  private final Set<UnadjustedPeriod> unadjustedPeriods = new LinkedHashSet<>();
+  private final Set<UnadjustedPeriod> ambiguousPeriods = new LinkedHashSet<>();
 
   private ChainBalance(StatementChain chain, OverlapTotals overlapTotals) {
     this.chain = chain;
@@ -72,7 +72,6 @@ final class ChainBalance {
     }
     for (PeriodBalance period : balance.periods.subList(0, chain.statements().size())) {
       balance.subtractForeignChanges(period);
-      balance.addUncountedRanges(period, floors);
     }
     for (Statement statement : chain.statements()) {
       if (statement.formatVersion() > 1) {
@@ -166,9 +165,9 @@ final class ChainBalance {
     return unstoredChanges;
   }
 
-  /** Returns {@link StatementNotes#unadjustedPeriods} for the chain's successor. */
-  List<UnadjustedPeriod> listUnadjustedPeriods() {
-    return List.copyOf(unadjustedPeriods);
+  /** Returns the periods whose changes an expired adjustment of format version 1 may hide. */
+  List<UnadjustedPeriod> listAmbiguousPeriods() {
+    return List.copyOf(ambiguousPeriods);
   }
 
   /** Returns whether the period of adjustment can no longer be recounted. */
@@ -245,33 +244,6 @@ final class ChainBalance {
     }
   }
 
-  /** Records the ranges of period that no recount includes, unless they have expired altogether. */
-  private void addUncountedRanges(PeriodBalance period, RetentionFloors floors) {
-    Long ownAdvertiser = period.billed().advertiser();
-    addUncountedRange(period, ownAdvertiser, floors);
-    if (ownAdvertiser == null) {
-      period
-          .billed()
-          .rangesByAdvertiser()
-          .keySet()
-          .forEach(id -> addUncountedRange(period, id, floors));
-    }
-  }
-
-  private void addUncountedRange(
-      PeriodBalance period, @Nullable Long advertiser, RetentionFloors floors) {
-    Function<BilledPeriod, TimeRange> getRange =
-        billed -> advertiser == null ? billed.defaultRange() : billed.getRange(advertiser);
-    TimeRange range = getRange.apply(period.billed());
-    if (!BilledPeriod.isEmpty(range)
-        && (range.fromMs() >= floors.rollupFloorMs() || range.toMs() > floors.rawFloorMs())
-        && (advertiser == null || !chain.isCeded(period.index(), advertiser))
-        && findRecount(period, getRange).isEmpty()
-        && !unadjustedPeriods.contains(UnadjustedPeriod.of(null, range))) {
-      unadjustedPeriods.add(UnadjustedPeriod.of(advertiser, range));
-    }
-  }
-
   private Timestamp getStart(PeriodBalance period, long advertiser) {
     return terms.get(period.index()).getBounds(advertiser).from();
   }
@@ -298,7 +270,7 @@ final class ChainBalance {
       candidates.stream()
           .filter(period -> period.unbilled().findRow(adjustment) != null)
           .map(period -> UnadjustedPeriod.of(advertiser, period.billed().getRange(advertiser)))
-          .forEach(unadjustedPeriods::add);
+          .forEach(ambiguousPeriods::add);
     }
     for (PeriodBalance period : candidates) {
       if (!period.counted().isEmptyFor(adjustment.advertiser())

@@ -215,12 +215,12 @@ final class DeletionAssessment {
     Long ownAdvertiser = last.advertiser();
     Function<@Nullable Long, TimeRange> computeRange =
         id -> {
-          long endMs = selectRange(last, id).toMs();
+          long endMs = last.selectRange(id).toMs();
           long limitMs = RetentionFloors.END_OF_TIME_MS;
           for (int index = 0; index < periodsByChain.size(); index++) {
             List<BilledPeriod> periods = periodsByChain.get(index);
             Long otherAdvertiser = periods.getLast().advertiser();
-            long otherEndMs = selectRange(periods.getLast(), id).toMs();
+            long otherEndMs = periods.getLast().selectRange(id).toMs();
             if ((otherAdvertiser != null && !otherAdvertiser.equals(id))
                 || otherEndMs < endMs
                 || (otherEndMs == endMs && index >= chainIndex)) {
@@ -229,7 +229,7 @@ final class DeletionAssessment {
             // The remainder from otherEndMs on is that of the other chain.
             limitMs =
                 periods.stream()
-                    .map(period -> selectRange(period, id))
+                    .map(period -> period.selectRange(id))
                     .filter(range -> !BilledPeriod.isEmpty(range) && range.toMs() > endMs)
                     .mapToLong(TimeRange::fromMs)
                     .reduce(Math.min(limitMs, otherEndMs), Math::min);
@@ -248,10 +248,6 @@ final class DeletionAssessment {
           .forEach(id -> ranges.computeIfAbsent(id, computeRange));
     }
     return new BilledPeriod(ownAdvertiser, computeRange.apply(ownAdvertiser), ranges);
-  }
-
-  private static TimeRange selectRange(BilledPeriod period, @Nullable Long advertiserId) {
-    return advertiserId == null ? period.defaultRange() : period.getRange(advertiserId);
   }
 
   private BilledPeriod selectAffected(BilledPeriod period) {

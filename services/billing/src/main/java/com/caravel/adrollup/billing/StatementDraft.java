@@ -127,7 +127,11 @@ record StatementDraft(
         balance.getAttributedAdjustments(),
         purged.stream().filter(terms.period()::coversAdvertiser).toList(),
         balance.listOverlapTotals(),
-        balance.listUnadjustedPeriods());
+        Stream.concat(
+                new UnadjustedPeriodFinder(chain, getNewPeriod(), settings).findPeriods().stream(),
+                balance.listAmbiguousPeriods().stream())
+            .distinct()
+            .toList());
   }
 
   private List<BilledPeriod> listCountedPeriods() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
+import com.caravel.adrollup.model.settings.CheckedExpiries;
 import com.caravel.adrollup.query.result.Timestamp;
 import java.util.List;
 import java.util.Map;
@@ -234,6 +235,26 @@ class DeletionAssessmentTest {
     billing.createStatement("2026-04-01", "2026-05-01", "previous", march);
 
     assertThat(billing.listBilledCosts()).containsExactly(5_000L);
+  }
+
+  @Test
+  void onlyAnUncheckedExpiryLeavesAnUnchangeablePeriodUnadjusted() throws Exception {
+    String february = billing.createStatement(JANUARY_END, "2026-03-01");
+    for (String rawFloor : List.of("2026-03-01", "2026-03-02")) {
+      var initial = billing.settings;
+      billing.setFloors(rawFloor, "");
+      billing.settings = CheckedExpiries.recordExpiry(initial, billing.settings);
+    }
+    String march = billing.createStatement("2026-03-01", "2026-04-01", "previous", february);
+    assertThat(billing.getStatement(march).notes().unadjustedPeriods()).isEmpty();
+
+    String may = billing.createStatement("2026-04-30T23:59:59Z", "2026-06-01");
+    billing.setFloors("2026-06-01", "");
+    var unchecked = billing.settings;
+    billing.setFloors("2026-06-02", "");
+    billing.settings = CheckedExpiries.recordExpiry(unchecked, billing.settings);
+    String june = billing.createStatement("2026-06-01", "2026-07-01", "previous", may);
+    assertThat(billing.getStatement(june).notes().unadjustedPeriods()).hasSize(1);
   }
 
   private static List<Long> listCosts(UnbilledAmounts.Exposure exposure) {

@@ -67,6 +67,13 @@ public final class RetentionSettings {
           "retention_untrimmed_from",
           "First UTC day that an expiry has checked but not yet removed from the open voids.");
 
+  public static final Setting<List<String>> CHECKED_EXPIRIES =
+      new Setting<>(
+          "retention_checked_expiries",
+          "",
+          "The raw and rollup floors before and after the latest consecutive expiries that checked for unbilled amounts.",
+          CheckedExpiries::parseDates);
+
   /** Only {@code adrollup retention} and shard splits change these. */
   public static final List<Setting<?>> ALL =
       List.of(
@@ -78,7 +85,8 @@ public final class RetentionSettings {
           PURGING_ADVERTISERS,
           INHERITING_SHARDS,
           EXPIRY_IN_PROGRESS,
-          UNTRIMMED_FROM);
+          UNTRIMMED_FROM,
+          CHECKED_EXPIRIES);
 
   private RetentionSettings() {}
 

@@ -4,6 +4,7 @@ import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.TopologyRules;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.settings.CheckedExpiries;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.LatenessSettings;
 import com.caravel.adrollup.model.settings.RetentionSettings;
@@ -94,6 +95,9 @@ public final class RaiseRetentionFloors implements TopologyChange {
       return new Step.Wait("Waiting for every shard to hold the events saved so far");
     }
     target = target.with(RetentionSettings.EXPIRY_IN_PROGRESS.key(), "false");
+    if (isChecked) {
+      target = CheckedExpiries.recordExpiry(current, target);
+    }
     long previousFloorMs = current.get(RetentionSettings.RAW_FLOOR);
     if (target.get(RetentionSettings.RAW_FLOOR) > previousFloorMs) {
       LocalDate previousFloor =
