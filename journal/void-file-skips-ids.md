@@ -6,7 +6,7 @@
 
 **Cause.** The rules for titles and further headers assumed that a record has four values and a time. A row of such a list needs only an id.
 
-**Fix.** A row above the header that fills its required columns is refused. An id with a space there is still taken for a title, with a warning, because vendors put titles there and nothing else tells them apart.
+**Fix.** A row above the header with an id is refused. The first fix required all its cells, and a second test found lists that it still skipped, and a quoted further header after a byte order mark that it read as a row. An id with a space there is still taken for a title, with a warning, because vendors put titles there and nothing else tells them apart.
 A valid row is a further header only if it names `event_id` and has a column name instead of its id.
 
 **Test.** `VoidListTest.refusesAnIdAboveTheHeader` and `distinguishesIdsFromHeadersAndTitles`.

@@ -6,6 +6,6 @@
 
 **Cause.** A file without a value in `void` counted as a plain list, and each part was judged alone.
 
-**Fix.** The presence of the field decides. Spark omits nulls from JSON, so a JSON file without the field is refused beside files with it. So is an input whose `void` is always empty, which 0.2.0 documented as a plain list.
+**Fix.** The presence of the field decides. A null partition counts as the field. Writers can omit nulls, so a file without the field is refused beside files with it. The first fix did that only for JSON, and a second test voided Parquet parts through it. An input whose `void` is always empty is refused too, which 0.2.0 documented as a plain list.
 
 **Test.** `VoidListTest`.

@@ -9,6 +9,7 @@ import java.io.PushbackReader;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.CharBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -162,6 +163,9 @@ final class CsvEventReader {
         dumpLineEndings == null ? null : dumpLineEndings.resolveLineBreaks(row, columns);
     if (row.getLine() < header.line()) {
       if (isTitle()) {
+        if (sink.acceptsPartialRecords()) {
+          warningHandler.accept("line " + row.getLine() + " is a title, and is skipped");
+        }
         return;
       }
       event.reject(
@@ -251,26 +255,26 @@ final class CsvEventReader {
 
   /** A row with too few values for an event is a title. Any other could be data, so is reported. */
   private boolean isTitle() {
-    if (sink.acceptsPartialRecords() && hasRequiredCells()) {
-      if (!row.getCell(findIdIndex(Arrays.asList(columns))).strip().contains(" ")) {
-        return false;
-      }
-      warningHandler.accept("line " + row.getLine() + " is above the header, and is no event_id");
-    }
-    return IntStream.range(0, row.getCellCount())
+    long valueCount =
+        IntStream.range(0, row.getCellCount())
             .filter(index -> !row.isBlank(index, index + 1))
-            .count()
-        < EventField.REQUIRED.size();
+            .count();
+    return valueCount < EventField.REQUIRED.size()
+        && !(sink.acceptsPartialRecords() && mayNameEvent(valueCount));
   }
 
-  /** Returns whether the row has a value in event_id and in each other required field's column. */
-  private boolean hasRequiredCells() {
-    return row.getCellCount() >= columns.length
-        && findIdIndex(Arrays.asList(columns)) >= 0
-        && IntStream.range(0, columns.length)
-            .filter(index -> row.isBlank(index, index + 1))
-            .mapToObj(index -> columns[index].field())
-            .noneMatch(field -> field != null && EventField.REQUIRED.contains(field));
+  /** An id suffices in a partial record. A single value above whole identities is a title. */
+  private boolean mayNameEvent(long valueCount) {
+    if (valueCount == 1
+        && Arrays.stream(columns)
+            .map(InputColumn::field)
+            .toList()
+            .containsAll(EventField.REQUIRED)) {
+      return false;
+    }
+    int idIndex = Math.clamp(findIdIndex(Arrays.asList(columns)), 0, row.getCellCount() - 1);
+    String id = row.getCell(idIndex).strip();
+    return !id.isEmpty() && !id.contains(" ");
   }
 
   private static int findIdIndex(List<InputColumn> columns) {
@@ -297,7 +301,11 @@ final class CsvEventReader {
 
   /** Makes the row the current header if it names fields and, unlike an event, has no number. */
   private boolean tryReadHeader() {
-    List<String> cells = row.getCells();
+    List<String> cells = new ArrayList<>(row.getCells());
+    if (row.startsWithByteOrderMark()) {
+      // The parser takes quotes after the mark for text.
+      cells.set(0, cells.getFirst().replace("\"", ""));
+    }
     if (cells.size() == columns.length
         && cells.equals(Arrays.stream(columns).map(InputColumn::name).toList())) {
       return true;

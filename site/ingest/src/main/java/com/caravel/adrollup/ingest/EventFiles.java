@@ -123,7 +123,6 @@ public final class EventFiles {
       }
       if (!prefix.startsWith(PARQUET_MAGIC)) {
         InputFormat format = textFormat != null ? textFormat : detectTextFormat(file, prefix);
-        sink.setTextFormat(format);
         // JSON detects truncation itself. A compressor writes its trailer after a cut text too.
         boolean mayBeTruncated = format == InputFormat.CSV && !areFilesComplete;
         EventReader.readEvents(

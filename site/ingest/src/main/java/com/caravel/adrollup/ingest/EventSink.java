@@ -8,9 +8,6 @@ public interface EventSink {
   /** Receives the number of records before the first one, if the format states it. */
   default void setRecordCount(long recordCount) {}
 
-  /** Receives the format of a text file before its first record. */
-  default void setTextFormat(InputFormat format) {}
-
   /**
    * Returns whether records only name stored events, so that {@code event_id} is their one required
    * field.

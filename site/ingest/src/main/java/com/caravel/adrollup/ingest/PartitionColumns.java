@@ -39,6 +39,9 @@ final class PartitionColumns {
       if (field != null) {
         if (!NULL_VALUES.contains(partition.group(2))) {
           values.put(field, decodeName(partition.group(2)));
+        } else if (field == EventField.VOID) {
+          // A correction distinguishes a null from an absent field.
+          values.putIfAbsent(field, "");
         }
       } else if (index >= firstStatedIndex
           && !column.isIgnored()

@@ -4,7 +4,6 @@ import com.caravel.adrollup.cli.input.InputOptions;
 import com.caravel.adrollup.cli.input.LoadInputs;
 import com.caravel.adrollup.ingest.EventRecord;
 import com.caravel.adrollup.ingest.EventSink;
-import com.caravel.adrollup.ingest.InputFormat;
 import com.caravel.adrollup.ingest.LineError;
 import com.caravel.adrollup.model.error.ServiceException;
 import java.io.IOException;
@@ -19,8 +18,6 @@ final class CorrectionFiles {
    */
   interface RowVisitor {
     void visitRow(EventRecord row);
-
-    default void setTextFormat(InputFormat format) {}
 
     default void finishFile(Path file) {}
 
@@ -50,11 +47,6 @@ final class CorrectionFiles {
     @Override
     public boolean acceptsPartialRecords() {
       return true;
-    }
-
-    @Override
-    public void setTextFormat(InputFormat format) {
-      visitor.setTextFormat(format);
     }
 
     @Override

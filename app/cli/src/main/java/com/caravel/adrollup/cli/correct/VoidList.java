@@ -2,7 +2,6 @@ package com.caravel.adrollup.cli.correct;
 
 import com.caravel.adrollup.ingest.EventField;
 import com.caravel.adrollup.ingest.EventRecord;
-import com.caravel.adrollup.ingest.InputFormat;
 import com.caravel.adrollup.model.event.Event;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -29,11 +28,10 @@ final class VoidList implements CorrectionFiles.RowVisitor {
   private final List<Row> fileRows = new ArrayList<>();
   private final Map<EventKey, String> reasonsByKey = new LinkedHashMap<>();
   private final Set<EventKey> retainedKeys = new HashSet<>();
-  private boolean isJsonFile;
   private boolean fileHasVoidField;
   private boolean hasVoidField;
   private boolean hasVoidValue;
-  private @Nullable Path unmarkedJsonFile;
+  private @Nullable Path unmarkedFile;
 
   /**
    * Creates a list of identities, or of ids among the events of selection, whose times in the files
@@ -56,11 +54,6 @@ final class VoidList implements CorrectionFiles.RowVisitor {
   }
 
   @Override
-  public void setTextFormat(InputFormat format) {
-    isJsonFile = format != InputFormat.CSV;
-  }
-
-  @Override
   public void finishFile(Path file) {
     long defaultFlag = fileHasVoidField ? 0 : 1;
     for (Row row : fileRows) {
@@ -73,12 +66,11 @@ final class VoidList implements CorrectionFiles.RowVisitor {
         throw new IllegalArgumentException("void is both true and false for " + row.key());
       }
     }
-    if (isJsonFile && !fileHasVoidField && !fileRows.isEmpty()) {
-      unmarkedJsonFile = file;
+    if (!fileHasVoidField && !fileRows.isEmpty()) {
+      unmarkedFile = file;
     }
     hasVoidField |= fileHasVoidField;
     fileHasVoidField = false;
-    isJsonFile = false;
     fileRows.clear();
   }
 
@@ -88,11 +80,11 @@ final class VoidList implements CorrectionFiles.RowVisitor {
       throw new IllegalArgumentException(
           "Nothing was changed, because void is empty in every row; to void them all, pass --ignore-fields void");
     }
-    // Some JSON writers omit nulls, so such a file can be a part in which no row is marked.
-    if (hasVoidField && unmarkedJsonFile != null) {
+    // Some writers omit nulls, so such a file can be a part in which no row is marked.
+    if (hasVoidField && unmarkedFile != null) {
       throw new IllegalArgumentException(
           "Nothing was changed, because other files have the field void, but %s does not; leave it out, or pass it alone to void all its rows"
-              .formatted(unmarkedJsonFile));
+              .formatted(unmarkedFile));
     }
   }
 

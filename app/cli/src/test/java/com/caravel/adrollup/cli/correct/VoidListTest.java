@@ -51,9 +51,10 @@ class VoidListTest {
     writeFile("0.csv", CSV_HEADER + ",void" + CSV_START + "a,");
     writeFile("1.csv", CSV_HEADER + ",void" + CSV_START + "b,true");
     writeFile("2.ndjson", JSON_START + "\"c\",\"void\":null}");
-    writeFile("3.csv", CSV_HEADER + CSV_START + "d");
+    Files.createDirectory(directory.resolve("void=__HIVE_DEFAULT_PARTITION__"));
+    writeFile("void=__HIVE_DEFAULT_PARTITION__/3.csv", CSV_HEADER + CSV_START + "d");
     readFiles(list);
-    assertThat(list.getRetainedCount()).isEqualTo(2);
+    assertThat(list.getRetainedCount()).isEqualTo(3);
   }
 
   @Test
@@ -77,7 +78,13 @@ class VoidListTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a\nevent_id\nf", "a,bot\nevent_id,signal\nf,bot", "a,\nevent_id,signal"})
+  @ValueSource(
+      strings = {
+        "a\nevent_id\nf",
+        "a,bot\nevent_id,signal\nf,bot",
+        "a,\nevent_id,type",
+        "a\nreason,event_id"
+      })
   void refusesAnIdAboveTheHeader(String text) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> readIds(text))
@@ -92,7 +99,8 @@ class VoidListTest {
         "event_id,signal\na,bot\nsignal,event_id\nbot,b",
         "event_id,signal\na,bot\nevent_id\nb",
         "Invalid traffic,\nevent_id,signal\na,bot\nevent_id,signal\nb,bot",
-        "Report\nevent_id,signal\na,bot\nb,bot"
+        "Report\nevent_id,event_time,type,advertiser\na,,,\nb,,,",
+        "event_id,signal\na,bot\n\uFEFF\"signal\",\"event_id\"\nbot,b"
       })
   void distinguishesIdsFromHeadersAndTitles(String text) throws IOException {
     assertThat(readIds(text)).containsExactly("a", "b");
