@@ -55,6 +55,17 @@ final class RollingWindow {
           "--keep-raw is required, and must not exceed --keep-rollups");
     }
     ChangeExecutor executor = options.createExecutor();
+    try {
+      advanceFloors(executor, guard, rawAge);
+    } catch (IOException | RuntimeException failure) {
+      // The fence of an interrupted run would hold back statements until a run succeeds.
+      UnbilledGuard.removeFenceAfterFailure(executor, RaiseRetentionFloors::removeFence);
+      throw failure;
+    }
+  }
+
+  private void advanceFloors(ChangeExecutor executor, UnbilledGuard guard, Duration rawAge)
+      throws IOException, InterruptedException {
     ClusterObservation observation = executor.observeCluster();
     Settings settings = observation.topology().settings();
     if (observation.getOldestWatermarkMs() == 0) {

@@ -121,6 +121,18 @@ final class UnbilledGuard {
     }
   }
 
+  /** Only prints its own failure, so that the command reports the first one. */
+  static void removeFenceAfterFailure(ChangeExecutor executor, UnaryOperator<Settings> removeFence)
+      throws InterruptedException {
+    try {
+      removeFence(executor, removeFence);
+    } catch (IOException e) {
+      System.err.printf(
+          "Sites may still reject the affected events; run this command again: %s%n",
+          e.getMessage());
+    }
+  }
+
   private void executeDeletion(
       ChangeExecutor executor,
       TopologyChange change,
@@ -132,13 +144,7 @@ final class UnbilledGuard {
     try {
       executor.executeCheckedChange(change, () -> checkDeletion(executor, parameters));
     } catch (IOException | RuntimeException failure) {
-      try {
-        removeFence(executor, removeFence);
-      } catch (IOException e) {
-        System.err.printf(
-            "Sites may still reject the affected events; run this command again: %s%n",
-            e.getMessage());
-      }
+      removeFenceAfterFailure(executor, removeFence);
       throw failure;
     }
     // An interrupted command may have left a fence beyond this command's floor.

@@ -156,6 +156,17 @@ class RetentionCommandTest {
   }
 
   @Test
+  void rollingWindowThatFailsBeforeItsExpiryRemovesAnEarlierFence() throws Exception {
+    publishNextStep(new RaiseRetentionFloors("2026-02-01", null, true));
+    Files.writeString(directory.root().resolve(TimeBound.FILE.path()), "corrupt");
+
+    assertThat(runRetention("expire", "--keep-raw", "30d")).isNotEmpty();
+
+    poller.waitUntil("the site accepts backfills again", () -> sendEvent("later", 70) == 200);
+    assertThat(createStatement("2026-01-01", "2026-02-01", null).has("id")).isTrue();
+  }
+
+  @Test
   void firstRollingWindowIgnoresAJumpOfAllClocks() throws Exception {
     // All clocks seem to have jumped from this time since the cluster was created.
     try (Stream<Path> files = Files.list(directory.root().resolve("keys"))) {
