@@ -10,7 +10,6 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.OffsetRange;
 import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.settings.RetentionSettings;
-import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.store.DamagedDay;
 import com.caravel.adrollup.store.archive.Archive;
@@ -277,16 +276,16 @@ final class FoldQueue {
   }
 
   private CompletableFuture<List<EventBatch>> decodeBatches(Task task) {
-    Settings settings = context.environment().settings();
-    return context.getLoop().offload(WorkerPool.FOLD, () -> decodeBatches(task, settings));
+    Topology topology = context.environment().topology();
+    return context.getLoop().offload(WorkerPool.FOLD, () -> decodeBatches(task, topology));
   }
 
   /**
    * Keeps rows before the raw floor only in the batches of the retention barrier. A peer that
    * already holds the barrier drops the others.
    */
-  private static List<EventBatch> decodeBatches(Task task, Settings settings) {
-    long floorMs = settings.get(RetentionSettings.RAW_FLOOR);
+  private static List<EventBatch> decodeBatches(Task task, Topology topology) {
+    long floorMs = topology.settings().get(RetentionSettings.RAW_FLOOR);
     List<EventBatch> batches = new ArrayList<>();
     long offset = task.run().range().start();
     for (ByteBuffer encoded : task.batches()) {
@@ -294,7 +293,7 @@ final class FoldQueue {
       long[] timesMs = batch.getEventTimesMs();
       if (floorMs != RetentionSettings.NO_FLOOR
           && Arrays.stream(timesMs).anyMatch(timeMs -> timeMs < floorMs)
-          && !settings.get(RetentionSettings.BARRIER).contains(task.run().stream(), offset)) {
+          && !ReplicaContext.getRetentionBarrier(topology).contains(task.run().stream(), offset)) {
         int[] rows =
             IntStream.range(0, batch.getRowCount())
                 .filter(row -> timesMs[row] >= floorMs)

@@ -11,6 +11,7 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.ObjectStorage;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class Replica {
   private final Shard shard;
   private final ObjectStorage.Factory storageFactory;
   private volatile @Nullable ReplicaNode node;
+  private volatile @Nullable ExpiredDayVerifier expiredDayVerifier;
   private volatile ReplicaStatus status;
   private volatile AdvertiserZones zones = AdvertiserZones.UTC;
   private volatile ReplacementRecorder replacementRecorder = ReplacementRecorder.NONE;
@@ -88,8 +90,11 @@ public final class Replica {
                       (expiringStore, floorMs) ->
                           expiryRecorder.recordExpiry(expiringStore, floorMs),
                       newStatus -> status = newStatus);
+              ExpiredDayVerifier verifier = new ExpiredDayVerifier(started.getContext());
+              expiredDayVerifier = verifier;
               node = started;
               started.start();
+              verifier.start();
             },
             environment.loop());
   }
@@ -130,6 +135,11 @@ public final class Replica {
    */
   public ShardStore getStore() {
     return getNode().getContext().store();
+  }
+
+  /** Throws like {@link #getStore}. */
+  public ExpiredDayVerifier getExpiredDayVerifier() {
+    return Optional.ofNullable(expiredDayVerifier).orElseThrow(this::createCatchingUpError);
   }
 
   /** Returns the protocol state as of the last poll interval, and the store's current counters. */

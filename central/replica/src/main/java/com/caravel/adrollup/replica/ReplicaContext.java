@@ -3,6 +3,7 @@ package com.caravel.adrollup.replica;
 import com.caravel.adrollup.mirror.MirrorSettings;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.ShardState;
@@ -68,7 +69,21 @@ record ReplicaContext(
 
   /** Returns whether the store has folded every event before the topology's retention floors. */
   boolean holdsRetentionBarrier() {
-    return getSettledCoverage().containsAll(environment.settings().get(RetentionSettings.BARRIER));
+    return getSettledCoverage().containsAll(getRetentionBarrier(environment.topology()));
+  }
+
+  /**
+   * Returns the batches that may have acknowledged events before the raw floor. The setting comes
+   * from the sites' inventories, which omit the batches of lost disks.
+   */
+  static Coverage getRetentionBarrier(Topology topology) {
+    Settings settings = topology.settings();
+    if (settings.get(RetentionSettings.RAW_FLOOR) == RetentionSettings.NO_FLOOR) {
+      return Coverage.EMPTY;
+    }
+    return topology.dataLosses().stream()
+        .map(loss -> topology.getMirroredFromLostDisks(loss.group()))
+        .reduce(settings.get(RetentionSettings.BARRIER), Coverage::union);
   }
 
   /**

@@ -80,6 +80,9 @@ public interface ShardStore {
   /** Marks a UTC day as damaged for a reason that no checksum shows. Thread-safe. */
   void reportWrongRows(long dayStartMs, String description);
 
+  /** Thread-safe. */
+  ExpiredDays getExpiredDays();
+
   /** Returns the damaged days in ascending order. */
   List<DamagedDay> listDamagedDays();
 

@@ -34,11 +34,13 @@ final class ReconcileProtocol {
    * Describes one snapshot. {@link VerifiedContents} defines sourceBatches.
    *
    * @param recountable whether a {@link SnapshotRecount} may verify the rest of the ranges
+   * @param expiredDaysVerified whether the long-term rollups in the ranges equal those of a peer
    * @param repairToken changes when the replica restarts, or reconciliation repairs its rows
    */
   record CheckResponse(
       boolean verified,
       boolean recountable,
+      boolean expiredDaysVerified,
       long repairToken,
       Coverage sourceBatches,
       Coverage coverage,
@@ -49,8 +51,12 @@ final class ReconcileProtocol {
     }
   }
 
-  /** Hour digests, and the coverage of the snapshot that has them. */
-  record Digests(Coverage coverage, List<HourDigest> hours) {}
+  /**
+   * Hour digests, and the coverage of the snapshot that has them.
+   *
+   * @param rawFloorMs earlier hours have no digest; 0 from releases up to 0.2.0
+   */
+  record Digests(Coverage coverage, List<HourDigest> hours, long rawFloorMs) {}
 
   /** Refused until the replica contains requiredCoverage. */
   record DigestRequest(TimeRange range, Coverage requiredCoverage) {}

@@ -163,6 +163,10 @@ public final class Reconciler implements AutoCloseable {
     return detector;
   }
 
+  void checkExpiredDays(TimeRange range) {
+    replicaReconciler.checkExpiredDays(range);
+  }
+
   VerifiedContents getVerifiedContents() {
     return replicaReconciler.getVerifiedContents();
   }

@@ -42,6 +42,8 @@ record ReplicaComparison(
     ReconcileProtocol.Digests after = fetchDigests(environment.nodeName(), remote.coverage());
     Set<Long> differingHours = findDifferingHours(before, remote);
     differingHours.removeAll(findDifferingHours(before, after));
+    // Replicas apply a raw floor at different times.
+    differingHours.removeIf(hour -> hour < Math.max(remote.rawFloorMs(), after.rawFloorMs()));
     for (long hourStartMs : differingHours) {
       differenceListener.accept(
           new Difference(

@@ -72,6 +72,8 @@ final class ReplicaPass {
       retainHoursSharedWithPeers(recountedHours);
       verifiedHours.addAll(recountedHours);
     }
+    new ExpiredDayComparison(client, replica.getExpiredDayVerifier(), request, state)
+        .compareWithPeers();
     try (StoreSnapshot snapshot = replica.pinSnapshot()) {
       Coverage sourceBatches =
           previous.hours().containsAll(verifiedHours)

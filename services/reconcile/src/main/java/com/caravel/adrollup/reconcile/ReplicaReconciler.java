@@ -91,7 +91,9 @@ final class ReplicaReconciler implements AutoCloseable {
                   ReconcileProtocol.checkCoverage(
                       snapshot.getCoverage(), request.body().requiredCoverage());
                   return new ReconcileProtocol.Digests(
-                      snapshot.getCoverage(), Hours.listHours(snapshot, request.body().range()));
+                      snapshot.getCoverage(),
+                      Hours.listHours(snapshot, request.body().range()),
+                      snapshot.getRetention().rawFloorMs());
                 }));
   }
 
@@ -101,6 +103,16 @@ final class ReplicaReconciler implements AutoCloseable {
     audits.close();
     lookupExecutor.shutdown();
     recountExecutor.shutdown();
+  }
+
+  /**
+   * Throws an error that sends a statement's query to another replica, unless the expired days in
+   * range are verified.
+   */
+  void checkExpiredDays(TimeRange range) {
+    if (!replica.getExpiredDayVerifier().isVerified(range)) {
+      throw StatementGate.createError("no peer has confirmed the replica's long-term rollups");
+    }
   }
 
   VerifiedContents getVerifiedContents() {
@@ -130,6 +142,7 @@ final class ReplicaReconciler implements AutoCloseable {
   }
 
   private SnapshotRecount.Result recountSnapshot(SnapshotRecount recount, StoreSnapshot snapshot) {
+    checkExpiredDays(recount.range());
     SnapshotRecount.Result result = recount.recountSnapshot(environment, snapshot, verified);
     if (result == null) {
       // The next request for a statement then starts a run, which reports and repairs it.
@@ -244,6 +257,7 @@ final class ReplicaReconciler implements AutoCloseable {
     return new ReconcileProtocol.CheckResponse(
         ranges.stream().allMatch(range -> contents.containsRange(snapshot, range)),
         ranges.stream().allMatch(range -> isRecountable(snapshot, range, contents)),
+        ranges.stream().allMatch(replica.getExpiredDayVerifier()::isVerified),
         repairToken.get(),
         contents.getSourceBatches(snapshot),
         snapshot.getCoverage(),

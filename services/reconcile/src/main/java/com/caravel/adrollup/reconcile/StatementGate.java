@@ -83,7 +83,10 @@ public final class StatementGate {
             loop,
             task ->
                 loop.haltOnFailure(loop.offload(WorkerPool.DISK, Executors.callable(task, true))),
-            (check, snapshot) -> check.checkSnapshot(snapshot, reconciler.getVerifiedContents()));
+            (check, snapshot) -> {
+              reconciler.checkExpiredDays(check.range());
+              return check.checkSnapshot(snapshot, reconciler.getVerifiedContents());
+            });
     queries.registerOperation(checkOperation);
     recountOperation = reconciler.createRecountOperation();
     queries.registerOperation(recountOperation);
@@ -119,7 +122,9 @@ public final class StatementGate {
     Coverage minPosition =
         position.batches().union(selectCutOff(topology, billed.common(), cutOffGroups));
     Collection<ReconcileProtocol.CheckResponse> responses = responsesByNode.values();
-    if (!responses.stream().allMatch(response -> response.verified() || response.recountable())) {
+    if (!responses.stream().allMatch(response -> response.verified() || response.recountable())
+        || !topology.getActiveShards().stream()
+            .allMatch(shard -> hasExpiredDayQuorum(shard, responsesByNode))) {
       throw startReconciliation(span);
     }
     ViewScope scope =
@@ -170,6 +175,15 @@ public final class StatementGate {
           ? createError(e.getDetail())
           : e;
     }
+  }
+
+  private static boolean hasExpiredDayQuorum(
+      Shard shard, Map<String, ReconcileProtocol.CheckResponse> responsesByNode) {
+    return shard.replicas().stream()
+            .flatMap(name -> Stream.ofNullable(responsesByNode.get(name)))
+            .filter(ReconcileProtocol.CheckResponse::expiredDaysVerified)
+            .count()
+        >= QUORUM;
   }
 
   static void checkQuorum(Shard shard, Predicate<String> isAvailable) {

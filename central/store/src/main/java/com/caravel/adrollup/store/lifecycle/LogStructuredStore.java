@@ -8,6 +8,7 @@ import com.caravel.adrollup.store.ArchiveStatus;
 import com.caravel.adrollup.store.DamagedDay;
 import com.caravel.adrollup.store.DaySalvage;
 import com.caravel.adrollup.store.DaySealer;
+import com.caravel.adrollup.store.ExpiredDays;
 import com.caravel.adrollup.store.FileSnapshot;
 import com.caravel.adrollup.store.FoldResult;
 import com.caravel.adrollup.store.Grain;
@@ -197,6 +198,11 @@ public final class LogStructuredStore implements ShardStore {
   @Override
   public void reportWrongRows(long dayStartMs, String description) {
     state.getQuarantine().reportWrongRows(dayStartMs, description);
+  }
+
+  @Override
+  public ExpiredDays getExpiredDays() {
+    return new ExpiredDayReader(state);
   }
 
   @Override

@@ -13,7 +13,7 @@ public record LongTermRollup(int dimensionMask, Grain grain) {
   public static final String DESCRIPTION =
       "whole quarter hours with campaign alone, or whole days, in UTC or in the zone that the advertiser had when they expired, with one of these sets: campaign, ad_group, creative; publisher, placement; country, region; device, os, browser, ad_format; campaign, country, device";
 
-  static final List<LongTermRollup> ALL =
+  public static final List<LongTermRollup> ALL =
       Stream.concat(
               Stream.of(
                   create(List.of(Dimension.CAMPAIGN), Grain.QUARTER_HOUR),

@@ -1,0 +1,35 @@
+package com.caravel.adrollup.replica;
+
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.transport.Access;
+import com.caravel.adrollup.transport.Endpoint;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The digests of one replica's expired days in range.
+ *
+ * @param excludedAdvertisers the purged advertisers, which the digests omit
+ * @param digestsByDay has no entry for a day without files
+ * @param unknownDays the days that are not comparable, or whose digest is not computed yet
+ * @param complete false if another request would compute more digests
+ */
+public record ExpiredDayDigests(
+    TimeRange range,
+    Set<Long> excludedAdvertisers,
+    Map<Long, Long> digestsByDay,
+    Set<Long> unknownDays,
+    boolean complete) {
+  /** Each call computes the digest of at most one day. */
+  public static final Endpoint<TimeRange, ExpiredDayDigests> ENDPOINT =
+      new Endpoint<>(
+          "replica.expired_day_digests", TimeRange.class, ExpiredDayDigests.class, Access.CENTRAL);
+
+  /** Returns null if the digest of the day is unknown. */
+  @Nullable Long findDigest(long dayStartMs) {
+    return range.containsTime(dayStartMs) && !unknownDays.contains(dayStartMs)
+        ? digestsByDay.getOrDefault(dayStartMs, 0L)
+        : null;
+  }
+}

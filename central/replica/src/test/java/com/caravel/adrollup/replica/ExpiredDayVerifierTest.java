@@ -1,0 +1,155 @@
+package com.caravel.adrollup.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventBuilder;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.ShardStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class ExpiredDayVerifierTest {
+  private static final long DAY_MS = Duration.ofDays(1).toMillis();
+  private static final long FLOOR_MS = (Simulation.START_TIME_MS / DAY_MS - 10) * DAY_MS;
+  private static final TimeRange EXPIRED_DAY = new TimeRange(FLOOR_MS - DAY_MS, FLOOR_MS);
+
+  private final ReplicationFixture fixture = new ReplicationFixture(1, 1, Settings.DEFAULTS);
+  private final Simulation simulation = fixture.simulation;
+
+  @BeforeEach
+  void awaitReplicas() {
+    simulation.runFor(10_000);
+  }
+
+  @Test
+  void equalSumsInDifferentFilesNeedNoRepair() {
+    List<Event> events =
+        IntStream.range(0, 3_000).mapToObj(index -> createEvent(index).build()).toList();
+    Event correction = createEvent(0).setCountry("FR").setRevision(1).build();
+    foldEvents(0, events);
+    foldEvents(0, List.of(correction));
+    foldEvents(1, List.of(correction));
+    foldEvents(1, events.reversed());
+    simulation.await(getReplica(1).getStore().compact());
+    getReplica(2).setAdvertiserZones((_, _) -> 19_800_000);
+    foldEvents(2, Stream.concat(Stream.of(correction), events.stream().skip(1)).toList());
+
+    assertThat(expireDay()).isEmpty();
+    assertVerified();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listDifferentEvents")
+  void minorityCopiesTheDayOfTheMajority(List<Event> minorityEvents, List<Event> majorityEvents) {
+    foldEvents(0, minorityEvents);
+    foldEvents(1, majorityEvents);
+    foldEvents(2, majorityEvents);
+
+    assertThat(expireDay()).containsExactly(0);
+    assertVerified();
+  }
+
+  @Test
+  void noReplicaIsVerifiedOrReplacedWithoutAMajority() {
+    foldDifferentEvents();
+
+    assertThat(expireDay()).isEmpty();
+    assertThat(List.of(0, 1, 2)).noneMatch(this::isVerified);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a majority replaces an expired day",
+      withExceptions = AssertionError.class)
+  void threeDifferentReplicasConverge() {
+    foldDifferentEvents();
+
+    expireDay();
+
+    assertVerified();
+  }
+
+  static Stream<Arguments> listDifferentEvents() {
+    List<Event> events = List.of(createEvent(0).build());
+    return Stream.of(
+        Arguments.of(List.of(), events),
+        Arguments.of(events, List.of()),
+        Arguments.of(List.of(createEvent(0).setCostMicros(11).build()), events),
+        Arguments.of(List.of(createEvent(0).setCampaign(9).build()), events),
+        Arguments.of(List.of(createEvent(0).setPublisher("other").build()), events));
+  }
+
+  private static EventBuilder createEvent(int index) {
+    return Event.builder(
+            "event-" + index,
+            EXPIRED_DAY.fromMs() + index * 28_000L,
+            EventType.IMPRESSION,
+            1 + index % 2)
+        .setCampaign(index % 50)
+        .setPublisher("publisher-" + index)
+        .setCountry(index % 3 == 0 ? "DE" : "US")
+        .setCostMicros(10);
+  }
+
+  private void foldDifferentEvents() {
+    for (int index = 0; index < 3; index++) {
+      foldEvents(index, List.of(createEvent(index).build()));
+    }
+  }
+
+  private void foldEvents(int replicaIndex, List<Event> events) {
+    ShardStore store = getReplica(replicaIndex).getStore();
+    simulation.await(
+        store
+            .fold(List.of(EventBatch.of(events)), Coverage.EMPTY, Map.of())
+            .thenCompose(_ -> store.flush()));
+  }
+
+  /** Returns the indexes of the replicas that have replaced a day. */
+  private Set<Integer> expireDay() {
+    Set<Integer> repairedIndexes = new TreeSet<>();
+    for (int index : List.of(0, 1, 2)) {
+      getReplica(index)
+          .setReplacementRecorder(
+              _ -> CompletableFuture.completedFuture(repairedIndexes.add(index)));
+      simulation.await(
+          getReplica(index)
+              .getStore()
+              .applyRetention(new Retention(FLOOR_MS, Long.MIN_VALUE, Set.of())));
+      simulation.runFor(20_000);
+    }
+    return repairedIndexes;
+  }
+
+  private void assertVerified() {
+    assertThat(List.of(0, 1, 2)).allMatch(this::isVerified);
+  }
+
+  private boolean isVerified(int replicaIndex) {
+    ExpiredDayVerifier verifier = getReplica(replicaIndex).getExpiredDayVerifier();
+    return verifier.hasExpiredDays(EXPIRED_DAY) && verifier.isVerified(EXPIRED_DAY);
+  }
+
+  private Replica getReplica(int index) {
+    return fixture.getReplica(fixture.getCandidate(index));
+  }
+}

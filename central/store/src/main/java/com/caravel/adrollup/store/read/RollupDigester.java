@@ -1,0 +1,109 @@
+package com.caravel.adrollup.store.read;
+
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.Grain;
+import com.caravel.adrollup.store.Measure;
+import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.StoreDictionary;
+import com.caravel.adrollup.store.dictionary.GroupDictionary;
+import com.caravel.adrollup.store.rollup.LongTermRollup;
+import com.caravel.adrollup.store.rollup.Rollup;
+import com.caravel.adrollup.store.row.DimensionMask;
+import com.caravel.adrollup.store.row.RowBuffer;
+import com.caravel.adrollup.store.row.Sections;
+import com.caravel.adrollup.store.version.Partition;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Sums, over all cells and measures of long-term rollups, the value times a hash of its key. The
+ * sum is linear, so retractions and the division into partitions do not affect it. Not thread-safe.
+ */
+public final class RollupDigester {
+  private final ReadBuffers buffers = new ReadBuffers();
+  private final int[] codes = new int[Scan.MAX_BATCH_ROW_COUNT];
+  private final long[] keyHashes = new long[Scan.MAX_BATCH_ROW_COUNT];
+  private final long[] values = new long[Scan.MAX_BATCH_ROW_COUNT];
+
+  private RollupDigester() {}
+
+  /** Returns the digest of the expired partitions of one day. Blocks. */
+  public static long computeDigest(List<Partition> partitions, Set<Long> excludedAdvertisers) {
+    RollupDigester digester = new RollupDigester();
+    long digest = 0;
+    for (Partition partition : partitions) {
+      for (int code : Partition.listAdvertiserCodes(List.of(partition), digester.buffers)) {
+        long advertiser = partition.getDictionary().getLong(Dimension.ADVERTISER, code);
+        if (!excludedAdvertisers.contains(advertiser)) {
+          int liveSection = Sections.getLiveSection(code);
+          digest +=
+              digester.sumSection(partition, liveSection, advertiser)
+                  - digester.sumSection(
+                      partition, Sections.getRetractionSection(liveSection), advertiser);
+        }
+      }
+    }
+    return digest;
+  }
+
+  private long sumSection(Partition partition, int sectionId, long advertiser) {
+    long sum = 0;
+    for (LongTermRollup grouping : LongTermRollup.ALL) {
+      int mask = grouping.dimensionMask();
+      Rollup rollup =
+          Rollup.findSmallest(
+              partition.findRollups(buffers, sectionId, advertiser, mask),
+              mask,
+              Grain.QUARTER_HOUR,
+              grouping.grain());
+      if (rollup != null) {
+        sum += sumScan(rollup.rows(), grouping);
+      }
+    }
+    return sum;
+  }
+
+  private long sumScan(Scan scan, LongTermRollup grouping) {
+    long sum = 0;
+    for (int startRow = 0, rowCount; startRow < scan.getRowCount(); startRow += rowCount) {
+      rowCount = Math.min(scan.countBatchRows(buffers, startRow), scan.getRowCount() - startRow);
+      hashKeys(scan, grouping, startRow, rowCount);
+      for (Measure measure : Measure.values()) {
+        long measureHash = measure.name().hashCode();
+        scan.readMeasure(buffers, measure, startRow, rowCount, values);
+        for (int row = 0; row < rowCount; row++) {
+          sum += (RowBuffer.mixHash(keyHashes[row], measureHash) | 1) * values[row];
+        }
+      }
+    }
+    return sum;
+  }
+
+  private void hashKeys(Scan scan, LongTermRollup grouping, int startRow, int rowCount) {
+    long seed =
+        RowBuffer.mixHash(RowBuffer.mixHash(0, grouping.dimensionMask()), scan.getAdvertiser());
+    scan.readTimesMs(buffers, startRow, rowCount, values);
+    for (int row = 0; row < rowCount; row++) {
+      keyHashes[row] = RowBuffer.mixHash(seed, grouping.grain().getCellStart(values[row]));
+    }
+    for (DimensionGroup group : DimensionGroup.ALL) {
+      for (Dimension dimension : DimensionMask.listDimensions(grouping.dimensionMask(), group)) {
+        scan.readTupleCodes(buffers, group, startRow, rowCount, codes);
+        scan.getDictionary().projectCodes(dimension, codes, rowCount, codes);
+        for (int row = 0; row < rowCount; row++) {
+          keyHashes[row] =
+              RowBuffer.mixHash(
+                  keyHashes[row], hashValue(scan.getDictionary(), dimension, codes[row]));
+        }
+      }
+    }
+  }
+
+  private static long hashValue(StoreDictionary dictionary, Dimension dimension, int valueCode) {
+    return dimension.isNumeric()
+        ? dictionary.getLong(dimension, valueCode)
+        : GroupDictionary.hashTuple(dictionary.getUtf8(dimension, valueCode));
+  }
+}
