@@ -7,6 +7,17 @@ That replica counted 1,050 events and its peers 1,000, permanently, and a statem
 
 **Cause.** `retention_barrier` was only a lower bound. Until a replica held it, it also folded the expired rows of later batches, which its peers dropped.
 
-**Fix.** A fold keeps rows before the raw floor only if their batch is in the barrier.
+**Fix.** A fold keeps rows before the raw floor only if their batch is in the barrier. That filter alone left three cases:
+
+| Case | Fix |
+|---|---|
+| The barrier comes from the sites' inventories, which omit the acknowledged batches of lost site disks. A lagging replica dropped their events. | Replicas add `DiskLoss.mirrored` to the barrier. |
+| Peers fold a batch outside the barrier before they know the floor. | Replicas [compare each newly expired day](expired-days-not-compared.md), and the minority copies it. |
+| A replica lags across two expiries, and the second barrier contains the batch. | The same. |
+
+No other acknowledged batch is outside the barrier, unless it was declared lost. One of its two nodes is in the quorum that has the ingest floor. That node either lists the batch,
+or its response carries the floor to the writer, which then refuses the request. A further fence cannot replace the comparison: a replica that is down may already have folded the batch.
+
+**Not covered.** Reports can differ by the events of such a refused request until the comparison. After a restart in between, that is the next reconciliation.
 
 **Test.** `RetentionBarrierTest`.

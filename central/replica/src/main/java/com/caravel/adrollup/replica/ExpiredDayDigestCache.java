@@ -27,14 +27,16 @@ final class ExpiredDayDigestCache {
   }
 
   /** Handles {@link ExpiredDayDigests#ENDPOINT}. Event loop only. */
-  CompletableFuture<ExpiredDayDigests> computeDigests(TimeRange range) {
+  CompletableFuture<ExpiredDayDigests> computeDigests(ExpiredDayDigests.Request request) {
     context.checkReadable();
     if (computation.isDone()) {
       computation =
-          context.getLoop().offload(WorkerPool.LOW_PRIORITY_QUERY, () -> computeNextDigest(range));
+          context
+              .getLoop()
+              .offload(WorkerPool.LOW_PRIORITY_QUERY, () -> computeNextDigest(request));
     }
     return computation.thenCompose(
-        _ -> context.getLoop().offload(WorkerPool.DISK, () -> listDigests(range)));
+        _ -> context.getLoop().offload(WorkerPool.DISK, () -> listDigests(request)));
   }
 
   /** Returns null unless day is comparable, and is empty or has a cached digest. */
@@ -57,13 +59,13 @@ final class ExpiredDayDigestCache {
     return advertisers;
   }
 
-  private boolean computeNextDigest(TimeRange range) {
+  private boolean computeNextDigest(ExpiredDayDigests.Request request) {
     ExpiredDays store = context.store().getExpiredDays();
-    List<ExpiredDays.Day> days = store.listDays(range);
+    List<ExpiredDays.Day> days = store.listDays(request.range());
     // In this order, excluded contains every advertiser that a purge has removed from the files.
     Set<Long> excluded = getExcludedAdvertisers();
     for (ExpiredDays.Day day : days) {
-      if (day.isComparable() && findDigest(day, excluded) == null) {
+      if (request.includesDay(day) && findDigest(day, excluded) == null) {
         Long digest = store.computeDigest(day, excluded);
         if (digest != null) {
           entriesByDay.put(day.startMs(), new Entry(day, excluded, digest));
@@ -74,8 +76,8 @@ final class ExpiredDayDigestCache {
     return false;
   }
 
-  private ExpiredDayDigests listDigests(TimeRange range) {
-    List<ExpiredDays.Day> days = context.store().getExpiredDays().listDays(range);
+  private ExpiredDayDigests listDigests(ExpiredDayDigests.Request request) {
+    List<ExpiredDays.Day> days = context.store().getExpiredDays().listDays(request.range());
     Set<Long> excluded = getExcludedAdvertisers();
     Map<Long, Long> digestsByDay = new TreeMap<>();
     Set<Long> unknownDays = new TreeSet<>();
@@ -84,7 +86,7 @@ final class ExpiredDayDigestCache {
       Long digest = findDigest(day, excluded);
       if (digest == null) {
         unknownDays.add(day.startMs());
-        complete &= !day.isComparable();
+        complete &= !request.includesDay(day);
       } else if (!day.files().isEmpty()) {
         digestsByDay.put(day.startMs(), digest);
       }

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.replica;
 
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.store.ExpiredDays;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Endpoint;
 import java.util.Map;
@@ -21,10 +22,21 @@ public record ExpiredDayDigests(
     Map<Long, Long> digestsByDay,
     Set<Long> unknownDays,
     boolean complete) {
+  /**
+   * Selects days.
+   *
+   * @param readsRawRows whether to scan the days that still have raw rows, which costs much more
+   */
+  public record Request(TimeRange range, boolean readsRawRows) {
+    boolean includesDay(ExpiredDays.Day day) {
+      return day.isComparable() && (readsRawRows || !day.hasRawRows());
+    }
+  }
+
   /** Each call computes the digest of at most one day. */
-  public static final Endpoint<TimeRange, ExpiredDayDigests> ENDPOINT =
+  public static final Endpoint<Request, ExpiredDayDigests> ENDPOINT =
       new Endpoint<>(
-          "replica.expired_day_digests", TimeRange.class, ExpiredDayDigests.class, Access.CENTRAL);
+          "replica.expired_day_digests", Request.class, ExpiredDayDigests.class, Access.CENTRAL);
 
   /** Returns null if the digest of the day is unknown. */
   @Nullable Long findDigest(long dayStartMs) {

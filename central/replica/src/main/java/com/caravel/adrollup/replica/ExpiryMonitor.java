@@ -80,7 +80,12 @@ final class ExpiryMonitor {
     return context
         .environment()
         .rpc()
-        .call(nodeName, Lane.BACKLOG, ExpiredDayDigests.ENDPOINT, Message.of(range), TIMEOUT_MS)
+        .call(
+            nodeName,
+            Lane.BACKLOG,
+            ExpiredDayDigests.ENDPOINT,
+            Message.of(new ExpiredDayDigests.Request(range, /* readsRawRows= */ false)),
+            TIMEOUT_MS)
         .thenApply(Message::body);
   }
 

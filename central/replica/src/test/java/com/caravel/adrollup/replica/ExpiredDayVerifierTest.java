@@ -10,6 +10,7 @@ import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.ExpiredDays;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.ShardStore;
 import java.time.Duration;
@@ -55,6 +56,25 @@ class ExpiredDayVerifierTest {
 
     assertThat(expireDay()).isEmpty();
     assertVerified();
+  }
+
+  @Test
+  void rawRowsHaveTheDigestOfTheirRollups() {
+    foldEvents(0, List.of(createEvent(0).build(), createEvent(1).build()));
+    foldEvents(0, List.of(createEvent(0).setCountry("FR").setRevision(1).build()));
+    ShardStore store = getReplica(0).getStore();
+    ExpiredDays days = store.getExpiredDays();
+    simulation.await(store.applyRetention(new Retention(FLOOR_MS, Long.MIN_VALUE, Set.of())));
+    ExpiredDays.Day rawDay = days.listDays(EXPIRED_DAY).getFirst();
+    Long rawDigest = days.computeDigest(rawDay, Set.of());
+
+    simulation.await(store.compact());
+
+    ExpiredDays.Day rollupDay = days.listDays(EXPIRED_DAY).getFirst();
+    assertThat(rawDay.hasRawRows()).isTrue();
+    assertThat(rollupDay.hasRawRows()).isFalse();
+    assertThat(days.computeDigest(rollupDay, Set.of())).isNotZero().isEqualTo(rawDigest);
+    assertThat(days.computeDigest(rawDay, Set.of())).isNull();
   }
 
   @ParameterizedTest

@@ -10,16 +10,22 @@ public interface ExpiredDays {
   /**
    * One day, which has no files if it is empty. Equal instances of one store have equal contents.
    *
-   * @param isComparable whether the day is intact and has only long-term rollups
+   * @param isComparable whether the day is intact and entirely flushed
+   * @param hasRawRows whether compaction has yet to replace rows by long-term rollups
    */
-  record Day(long startMs, List<SnapshotDescriptor.FileEntry> files, boolean isComparable) {}
+  record Day(
+      long startMs,
+      List<SnapshotDescriptor.FileEntry> files,
+      boolean isComparable,
+      boolean hasRawRows) {}
 
   /** Returns the consecutive days that overlap range, ascending. Reads no file. */
   List<Day> listDays(TimeRange range);
 
   /**
    * Returns a digest of the sums in all long-term rollups of a comparable day, which is 0 without
-   * events. It depends on no dictionary, partitioning or time zone. Call it on a worker.
+   * events. It depends on no dictionary, partitioning or time zone, and raw rows give the same
+   * result as their rollups. Call it on a worker.
    *
    * @return null if the store's day no longer equals day
    */

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Stream;
 
 /** The part of a pass that compares long-term rollups with the peers. Methods block. */
 record ExpiredDayComparison(
@@ -20,7 +19,8 @@ record ExpiredDayComparison(
     TaskState state) {
   /**
    * Records the differences in state. It waits for up to {@link ReconcileProtocol#TIMEOUT_MS} for
-   * replicas that are still expiring or repairing a day, unless a statement has started the pass.
+   * replicas that are still expiring or repairing a day. A statement's pass waits only for its own
+   * repair.
    */
   void compareWithPeers() throws InterruptedException {
     if (!verifier.hasExpiredDays(request.range())) {
@@ -30,6 +30,7 @@ record ExpiredDayComparison(
     String nodeName = environment.nodeName();
     long deadlineMs = environment.clock().getMonotonicMs() + ReconcileProtocol.TIMEOUT_MS;
     List<String> peers = environment.topology().getShardOfNode(nodeName).getPeers(nodeName);
+    boolean hasStartedRepair = false;
     while (true) {
       var _ = fetchDigests(nodeName);
       List<ExpiredDayDigests> peerDigests = new ArrayList<>();
@@ -37,46 +38,53 @@ record ExpiredDayComparison(
         fetchDigests(peer).ifPresent(peerDigests::add);
       }
       ExpiredDayVerifier.Result result = verifier.compareDays(request.range(), peerDigests);
-      List<String> details = describeDifferences(result);
-      details.forEach(
-          detail -> state.addDifference(new Difference(Difference.Kind.REPLICA, nodeName, detail)));
-      if (!details.isEmpty()
-          || result.uncomparedDays().isEmpty()
-          || peerDigests.size() < peers.size()
-          || request.kind() == RunKind.STATEMENT) {
-        return;
-      } else if (environment.clock().getMonotonicMs() >= deadlineMs) {
-        state.addOmission(
-            new Omission(
-                nodeName,
-                "%d expired days from %s were not compared, because a replica is still expiring or repairing them"
-                    .formatted(
-                        result.uncomparedDays().size(),
-                        new Timestamp(result.uncomparedDays().getFirst()))));
+      result
+          .minorityDays()
+          .forEach(day -> addDifference(ExpiredDayVerifier.describeMinorityDay(day)));
+      hasStartedRepair |= !result.minorityDays().isEmpty();
+      boolean shouldRepeat =
+          !(result.minorityDays().isEmpty() && result.uncomparedDays().isEmpty())
+              && peerDigests.size() == peers.size()
+              && (hasStartedRepair || request.kind() != RunKind.STATEMENT);
+      if (!shouldRepeat || environment.clock().getMonotonicMs() >= deadlineMs) {
+        recordFinalResult(result, /* timedOut= */ shouldRepeat);
         return;
       }
       Thread.sleep(ReconcileProtocol.POLL_INTERVAL_MS);
     }
   }
 
-  private static List<String> describeDifferences(ExpiredDayVerifier.Result result) {
-    return Stream.concat(
-            result.minorityDays().stream().map(ExpiredDayVerifier::describeMinorityDay),
-            result.conflictingDays().stream()
-                .map(
-                    day ->
-                        "The long-term rollups of the day %s differ from a peer's, and no two available replicas agree"
-                            .formatted(new Timestamp(day))))
-        .toList();
+  private void recordFinalResult(ExpiredDayVerifier.Result result, boolean timedOut) {
+    for (long day : result.conflictingDays()) {
+      addDifference(
+          "The long-term rollups of the day %s differ from a peer's, and no two available replicas agree"
+              .formatted(new Timestamp(day)));
+    }
+    List<Long> days = result.uncomparedDays();
+    if (timedOut && !days.isEmpty()) {
+      state.addOmission(
+          new Omission(
+              client.environment().nodeName(),
+              "%d expired days from %s were not compared, because a replica is still expiring or repairing them"
+                  .formatted(days.size(), new Timestamp(days.getFirst()))));
+    }
+  }
+
+  private void addDifference(String detail) {
+    state.addDifference(
+        new Difference(Difference.Kind.REPLICA, client.environment().nodeName(), detail));
   }
 
   /** Makes nodeName compute all of its digests. Records an omission if that fails. */
   private Optional<ExpiredDayDigests> fetchDigests(String nodeName) throws InterruptedException {
+    // A statement must not wait for a compaction, which a full disk can prevent.
+    var digestRequest =
+        new ExpiredDayDigests.Request(request.range(), request.kind() == RunKind.STATEMENT);
     try {
       ExpiredDayDigests digests;
       do {
         digests =
-            client.callReplica(nodeName, ExpiredDayDigests.ENDPOINT, Message.of(request.range()));
+            client.callReplica(nodeName, ExpiredDayDigests.ENDPOINT, Message.of(digestRequest));
       } while (!digests.complete());
       return Optional.of(digests);
     } catch (ServiceException | CompletionException e) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadFactory;
@@ -163,8 +164,8 @@ public final class Reconciler implements AutoCloseable {
     return detector;
   }
 
-  void checkExpiredDays(TimeRange range) {
-    replicaReconciler.checkExpiredDays(range);
+  void checkExpiredDays(TimeRange range, @Nullable Set<String> allowedNodes) {
+    replicaReconciler.checkExpiredDays(range, allowedNodes);
   }
 
   VerifiedContents getVerifiedContents() {

@@ -58,7 +58,8 @@ final class RecountingReader implements ReconciledView.Reader {
         new SnapshotRecount(
             new TimeRange(query.fromMs(), query.toMs()),
             scope.minPosition(),
-            scope.minWatermarkMsByGroup());
+            scope.minWatermarkMsByGroup(),
+            scope.getExpiredDayNodes());
     try {
       return StatementGate.awaitQuery(
           queries.runQuery(

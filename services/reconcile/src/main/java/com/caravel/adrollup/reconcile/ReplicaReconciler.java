@@ -6,6 +6,7 @@ import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
+import com.caravel.adrollup.replica.ExpiredDayVerifier;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.StoreSnapshot;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -109,8 +111,11 @@ final class ReplicaReconciler implements AutoCloseable {
    * Throws an error that sends a statement's query to another replica, unless the expired days in
    * range are verified.
    */
-  void checkExpiredDays(TimeRange range) {
-    if (!replica.getExpiredDayVerifier().isVerified(range)) {
+  void checkExpiredDays(TimeRange range, @Nullable Set<String> allowedNodes) {
+    ExpiredDayVerifier verifier = replica.getExpiredDayVerifier();
+    // The verifier describes the current files, but the query's snapshot may precede a repair.
+    boolean isAllowed = allowedNodes == null || allowedNodes.contains(environment.nodeName());
+    if (verifier.hasExpiredDays(range) && !(isAllowed && verifier.isVerified(range))) {
       throw StatementGate.createError("no peer has confirmed the replica's long-term rollups");
     }
   }
@@ -142,7 +147,7 @@ final class ReplicaReconciler implements AutoCloseable {
   }
 
   private SnapshotRecount.Result recountSnapshot(SnapshotRecount recount, StoreSnapshot snapshot) {
-    checkExpiredDays(recount.range());
+    checkExpiredDays(recount.range(), recount.expiredDayNodes());
     SnapshotRecount.Result result = recount.recountSnapshot(environment, snapshot, verified);
     if (result == null) {
       // The next request for a statement then starts a run, which reports and repairs it.

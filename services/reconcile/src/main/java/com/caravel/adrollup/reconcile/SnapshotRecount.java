@@ -7,6 +7,7 @@ import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +16,13 @@ import org.jspecify.annotations.Nullable;
  * compares the changed hours with the peers and the logs afterwards.
  *
  * @param minPosition as in {@link SnapshotCheck}
+ * @param expiredDayNodes as in {@link SnapshotCheck}
  */
 record SnapshotRecount(
-    TimeRange range, Coverage minPosition, Map<String, Long> minWatermarkMsByGroup)
+    TimeRange range,
+    Coverage minPosition,
+    Map<String, Long> minWatermarkMsByGroup,
+    @Nullable Set<String> expiredDayNodes)
     implements SnapshotOperation.Read<SnapshotRecount.Result> {
 
   /**

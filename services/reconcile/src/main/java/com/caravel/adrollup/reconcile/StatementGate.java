@@ -84,7 +84,7 @@ public final class StatementGate {
             task ->
                 loop.haltOnFailure(loop.offload(WorkerPool.DISK, Executors.callable(task, true))),
             (check, snapshot) -> {
-              reconciler.checkExpiredDays(check.range());
+              reconciler.checkExpiredDays(check.range(), check.expiredDayNodes());
               return check.checkSnapshot(snapshot, reconciler.getVerifiedContents());
             });
     queries.registerOperation(checkOperation);

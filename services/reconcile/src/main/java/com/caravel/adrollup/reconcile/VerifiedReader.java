@@ -26,7 +26,8 @@ record VerifiedReader(
             new TimeRange(query.fromMs(), query.toMs()),
             scope.getBatchesByNode().values().stream().reduce(Coverage.EMPTY, Coverage::union),
             scope.minPosition(),
-            scope.minWatermarkMsByGroup());
+            scope.minWatermarkMsByGroup(),
+            scope.getExpiredDayNodes());
     return StatementGate.awaitQuery(
         queries.runQuery(
             query,

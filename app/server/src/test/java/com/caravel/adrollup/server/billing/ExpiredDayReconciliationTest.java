@@ -58,6 +58,7 @@ class ExpiredDayReconciliationTest {
   @Test
   void reportsAndRepairsTheMinority() throws Exception {
     expireWithExtraEvent();
+    publishFloor();
 
     JsonNode run = cluster.reconcile(true);
 
@@ -70,6 +71,7 @@ class ExpiredDayReconciliationTest {
   @Test
   void statementDoesNotReadTheMinority() throws Exception {
     expireWithExtraEvent();
+    publishFloor();
     StatementGate gate = cluster.nodes.getContext(FAULTY_NODE).getComponent(StatementGate.class);
     TimeRange range = new TimeRange(BillingCluster.MARCH_MS, FLOOR_MS);
     for (String node : List.of("central-2", "central-3")) {
@@ -87,8 +89,9 @@ class ExpiredDayReconciliationTest {
 
   @Test
   void statementWaitsForAMajority() throws Exception {
-    cluster.nodes.stopNode("central-3");
     expireWithExtraEvent();
+    cluster.nodes.stopNode("central-3");
+    publishFloor();
     cluster.runReconciliation(true);
 
     assertThat(cluster.sendRequest(FAULTY_NODE, Scope.BILLING, "/v1/statements", PERIOD).body())
@@ -128,7 +131,11 @@ class ExpiredDayReconciliationTest {
     cluster.nodes.startNode(FAULTY_NODE, Features.ALL);
     TestCluster.waitUntil(
         () -> cluster.nodes.getContext(FAULTY_NODE).collectNotReadyReasons().isEmpty());
+    // Waits until the node has copied its documents.
+    cluster.fetchJson(FAULTY_NODE, "/v1/statements", null);
+  }
 
+  private void publishFloor() throws Exception {
     NodeEnvironment environment = cluster.nodes.getContext("central-2").getEnvironment();
     Topology current = environment.topology();
     Topology next =

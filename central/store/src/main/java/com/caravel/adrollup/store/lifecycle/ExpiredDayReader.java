@@ -35,7 +35,10 @@ record ExpiredDayReader(StoreState state) implements ExpiredDays {
     try {
       List<Partition> partitions = version.getDay(day.startMs());
       return listFiles(partitions).equals(day.files())
-          ? RollupDigester.computeDigest(partitions, excludedAdvertisers)
+          ? RollupDigester.computeDigest(
+              partitions,
+              excludedAdvertisers,
+              () -> listFiles(state.getView().version().getDay(day.startMs())).equals(day.files()))
           : null;
     } finally {
       version.release();
@@ -49,8 +52,8 @@ record ExpiredDayReader(StoreState state) implements ExpiredDays {
         listFiles(partitions),
         // A floor becomes durable with the flush of the last rows before it.
         startMs < view.getDurableRetention().rawFloorMs()
-            && !state.getQuarantine().isDamaged(startMs)
-            && partitions.stream().allMatch(Partition::hasExpired));
+            && !state.getQuarantine().isDamaged(startMs),
+        !partitions.stream().allMatch(Partition::hasExpired));
   }
 
   private static List<SnapshotDescriptor.FileEntry> listFiles(List<Partition> partitions) {

@@ -13,9 +13,13 @@ import com.caravel.adrollup.store.rollup.Rollup;
 import com.caravel.adrollup.store.row.DimensionMask;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.Sections;
+import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Partition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sums, over all cells and measures of long-term rollups, the value times a hash of its key. The
@@ -29,14 +33,19 @@ public final class RollupDigester {
 
   private RollupDigester() {}
 
-  /** Returns the digest of the expired partitions of one day. Blocks. */
-  public static long computeDigest(List<Partition> partitions, Set<Long> excludedAdvertisers) {
+  /**
+   * Returns the digest of the partitions of one day, or null once isCurrent returns false. Blocks.
+   */
+  public static @Nullable Long computeDigest(
+      List<Partition> partitions, Set<Long> excludedAdvertisers, BooleanSupplier isCurrent) {
     RollupDigester digester = new RollupDigester();
     long digest = 0;
     for (Partition partition : partitions) {
       for (int code : Partition.listAdvertiserCodes(List.of(partition), digester.buffers)) {
         long advertiser = partition.getDictionary().getLong(Dimension.ADVERTISER, code);
-        if (!excludedAdvertisers.contains(advertiser)) {
+        if (!isCurrent.getAsBoolean()) {
+          return null;
+        } else if (!excludedAdvertisers.contains(advertiser)) {
           int liveSection = Sections.getLiveSection(code);
           digest +=
               digester.sumSection(partition, liveSection, advertiser)
@@ -51,6 +60,22 @@ public final class RollupDigester {
   private long sumSection(Partition partition, int sectionId, long advertiser) {
     long sum = 0;
     for (LongTermRollup grouping : LongTermRollup.ALL) {
+      for (Scan scan : listScans(partition, sectionId, advertiser, grouping)) {
+        sum += sumScan(scan, grouping);
+      }
+    }
+    return sum;
+  }
+
+  private List<Scan> listScans(
+      Partition partition, int sectionId, long advertiser, LongTermRollup grouping) {
+    List<Scan> scans = new ArrayList<>();
+    long startMs = partition.getDayStartMs();
+    for (Segment segment : partition.segments()) {
+      segment.addScan(
+          buffers, sectionId, advertiser, startMs, Grain.DAY.getCellEnd(startMs), scans);
+    }
+    if (partition.hasExpired()) {
       int mask = grouping.dimensionMask();
       Rollup rollup =
           Rollup.findSmallest(
@@ -59,10 +84,10 @@ public final class RollupDigester {
               Grain.QUARTER_HOUR,
               grouping.grain());
       if (rollup != null) {
-        sum += sumScan(rollup.rows(), grouping);
+        scans.add(rollup.rows());
       }
     }
-    return sum;
+    return scans;
   }
 
   private long sumScan(Scan scan, LongTermRollup grouping) {
