@@ -13,7 +13,7 @@ A statement reads expired days only from a replica that equals a peer. Hours tha
 The first version compared only days that compaction had converted. A full disk can prevent that, so a statement's pass also computes the digest from raw rows.
 
 **Cost.** Digests are cached in memory, so the first run after a restart reads all long-term rollups, and a statement over expired days needs a run first. This is not measured at production size.
-While only two replicas answer and they differ, statements of that day wait. A run reports an error if a peer runs release 0.2.0, or has not converted an expired day within 20 s.
+While only two replicas answer and they differ, statements of that day wait. A run reports an error if a peer runs release 0.2.0; a manual one also if a peer has not converted an expired day within 20 s.
 
 **Not fixed.** If all three replicas differ, the run reports it and statements are refused until one replica is replaced. Rollups name no events, so nothing shows which is right, and an automatic choice could delete the only correct copy.
 For the same reason, two replicas with one error outvote a correct one.

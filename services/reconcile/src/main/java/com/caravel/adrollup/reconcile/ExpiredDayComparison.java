@@ -19,7 +19,7 @@ record ExpiredDayComparison(
     TaskState state) {
   /**
    * Records the differences in state. It waits for up to {@link ReconcileProtocol#TIMEOUT_MS} for
-   * replicas that are still expiring or repairing a day. A statement's pass waits only for its own
+   * replicas that are still expiring or repairing a day. An automatic pass waits only for its own
    * repair.
    */
   void compareWithPeers() throws InterruptedException {
@@ -30,6 +30,7 @@ record ExpiredDayComparison(
     String nodeName = environment.nodeName();
     long deadlineMs = environment.clock().getMonotonicMs() + ReconcileProtocol.TIMEOUT_MS;
     List<String> peers = environment.topology().getShardOfNode(nodeName).getPeers(nodeName);
+    boolean isManual = request.kind() == RunKind.INCREMENTAL || request.isFull();
     boolean hasStartedRepair = false;
     while (true) {
       var _ = fetchDigests(nodeName);
@@ -45,7 +46,7 @@ record ExpiredDayComparison(
       boolean shouldRepeat =
           !(result.minorityDays().isEmpty() && result.uncomparedDays().isEmpty())
               && peerDigests.size() == peers.size()
-              && (hasStartedRepair || request.kind() != RunKind.STATEMENT);
+              && (hasStartedRepair || isManual);
       if (!shouldRepeat || environment.clock().getMonotonicMs() >= deadlineMs) {
         recordFinalResult(result, /* timedOut= */ shouldRepeat);
         return;

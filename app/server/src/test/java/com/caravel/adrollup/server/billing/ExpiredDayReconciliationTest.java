@@ -3,6 +3,7 @@ package com.caravel.adrollup.server.billing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ExpiredDayReconciliationTest {
   private static final String FAULTY_NODE = "central-1";
+  private static final List<String> CENTRAL_NODES = List.of(FAULTY_NODE, "central-2", "central-3");
   private static final long FLOOR_MS = BillingCluster.MARCH_MS + Duration.ofDays(10).toMillis();
   private static final Retention RETENTION = new Retention(FLOOR_MS, Long.MIN_VALUE, Set.of());
   private static final Map<String, String> PERIOD =
@@ -44,7 +46,7 @@ class ExpiredDayReconciliationTest {
   void startCluster(@TempDir Path root) throws Exception {
     cluster = new BillingCluster(root);
     cluster.sendEvents(List.of(BillingCluster.createEvent(0, BillingCluster.MARCH_MS, 10)));
-    for (String node : List.of(FAULTY_NODE, "central-2", "central-3")) {
+    for (String node : CENTRAL_NODES) {
       cluster.waitUntilFolded(node);
     }
     cluster.reconcile(true);
@@ -131,8 +133,10 @@ class ExpiredDayReconciliationTest {
     cluster.nodes.startNode(FAULTY_NODE, Features.ALL);
     TestCluster.waitUntil(
         () -> cluster.nodes.getContext(FAULTY_NODE).collectNotReadyReasons().isEmpty());
-    // Waits until the node has copied its documents.
-    cluster.fetchJson(FAULTY_NODE, "/v1/statements", null);
+    for (String node : CENTRAL_NODES) {
+      TestCluster.waitUntil(
+          cluster.nodes.getContext(node).getComponent(DocumentStore.class)::hasCopiedAllPeers);
+    }
   }
 
   private void publishFloor() throws Exception {
