@@ -47,13 +47,18 @@ record ExpiredDayReader(StoreState state) implements ExpiredDays {
 
   private Day describeDay(StoreView view, long startMs) {
     List<Partition> partitions = view.version().getDay(startMs);
-    return new Day(
-        startMs,
-        listFiles(partitions),
-        // A floor becomes durable with the flush of the last rows before it.
+    // A floor becomes durable with the flush of the last rows before it.
+    boolean isComparable =
         startMs < view.getDurableRetention().rawFloorMs()
-            && !state.getQuarantine().isDamaged(startMs),
-        !partitions.stream().allMatch(Partition::hasExpired));
+            && !state.getQuarantine().isDamaged(startMs);
+    // Without a rollup floor, a range has every day since 1970.
+    return partitions.isEmpty()
+        ? new Day(startMs, List.of(), isComparable, /* hasRawRows= */ false)
+        : new Day(
+            startMs,
+            listFiles(partitions),
+            isComparable,
+            !partitions.stream().allMatch(Partition::hasExpired));
   }
 
   private static List<SnapshotDescriptor.FileEntry> listFiles(List<Partition> partitions) {
