@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadFactory;
@@ -161,6 +162,10 @@ public final class Reconciler implements AutoCloseable {
 
   FailureDetector getFailureDetector() {
     return detector;
+  }
+
+  void checkExpiredDays(TimeRange range, @Nullable Set<String> allowedNodes) {
+    replicaReconciler.checkExpiredDays(range, allowedNodes);
   }
 
   VerifiedContents getVerifiedContents() {

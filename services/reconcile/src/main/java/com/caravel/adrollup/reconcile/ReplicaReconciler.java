@@ -6,6 +6,7 @@ import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
+import com.caravel.adrollup.replica.ExpiredDayVerifier;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.StoreSnapshot;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -91,7 +93,9 @@ final class ReplicaReconciler implements AutoCloseable {
                   ReconcileProtocol.checkCoverage(
                       snapshot.getCoverage(), request.body().requiredCoverage());
                   return new ReconcileProtocol.Digests(
-                      snapshot.getCoverage(), Hours.listHours(snapshot, request.body().range()));
+                      snapshot.getCoverage(),
+                      Hours.listHours(snapshot, request.body().range()),
+                      snapshot.getRetention().rawFloorMs());
                 }));
   }
 
@@ -101,6 +105,19 @@ final class ReplicaReconciler implements AutoCloseable {
     audits.close();
     lookupExecutor.shutdown();
     recountExecutor.shutdown();
+  }
+
+  /**
+   * Throws an error that sends a statement's query to another replica, unless the expired days in
+   * range are verified.
+   */
+  void checkExpiredDays(TimeRange range, @Nullable Set<String> allowedNodes) {
+    ExpiredDayVerifier verifier = replica.getExpiredDayVerifier();
+    // The verifier describes the current files, but the query's snapshot may precede a repair.
+    boolean isAllowed = allowedNodes == null || allowedNodes.contains(environment.nodeName());
+    if (verifier.hasExpiredDays(range) && !(isAllowed && verifier.isVerified(range))) {
+      throw StatementGate.createError("no peer has confirmed the replica's long-term rollups");
+    }
   }
 
   VerifiedContents getVerifiedContents() {
@@ -130,6 +147,7 @@ final class ReplicaReconciler implements AutoCloseable {
   }
 
   private SnapshotRecount.Result recountSnapshot(SnapshotRecount recount, StoreSnapshot snapshot) {
+    checkExpiredDays(recount.range(), recount.expiredDayNodes());
     SnapshotRecount.Result result = recount.recountSnapshot(environment, snapshot, verified);
     if (result == null) {
       // The next request for a statement then starts a run, which reports and repairs it.
@@ -244,6 +262,7 @@ final class ReplicaReconciler implements AutoCloseable {
     return new ReconcileProtocol.CheckResponse(
         ranges.stream().allMatch(range -> contents.containsRange(snapshot, range)),
         ranges.stream().allMatch(range -> isRecountable(snapshot, range, contents)),
+        ranges.stream().allMatch(replica.getExpiredDayVerifier()::isVerified),
         repairToken.get(),
         contents.getSourceBatches(snapshot),
         snapshot.getCoverage(),
