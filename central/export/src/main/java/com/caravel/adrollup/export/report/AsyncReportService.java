@@ -47,7 +47,6 @@ public final class AsyncReportService {
   private static final Pattern ID_PATTERN = Pattern.compile("[0-9a-f]{40}");
   private static final int CONCURRENT_RUNS = 2;
   private static final long READ_TIMEOUT_MS = 20_000;
-  private static final long CANCELLATION_RETRY_DELAY_MS = 30_000;
 
   /** A lookup's wait for the last node, which may have a run that is further along. */
   private static final long STRAGGLER_TIMEOUT_MS = 250;
@@ -64,6 +63,7 @@ public final class AsyncReportService {
 
   private final NodeEnvironment environment;
   private final SpillDirectory directory;
+  private final CancellationSender cancellations;
 
   public AsyncReportService(
       NodeEnvironment environment,
@@ -91,6 +91,7 @@ public final class AsyncReportService {
       throws IOException {
     this.environment = environment;
     this.directory = directory;
+    cancellations = new CancellationSender(environment);
     AdmissionQueue queue =
         new AdmissionQueue(
             environment.clock(), CONCURRENT_RUNS, 1, 1, () -> Long.MAX_VALUE, () -> Long.MAX_VALUE);
@@ -179,37 +180,10 @@ public final class AsyncReportService {
             statuses -> {
               ReportDefinition cancellation =
                   new ReportDefinition(statuses.getFirst().descriptor(), null);
-              findNodes(reportId).forEach(nodeName -> deliverCancellation(nodeName, cancellation));
+              findNodes(reportId)
+                  .forEach(nodeName -> cancellations.deliverCancellation(nodeName, cancellation));
               return storeDefinition(cancellation, null);
             });
-  }
-
-  /** The node with the run may be outside the quorum, and must stop it once it is reachable. */
-  private void deliverCancellation(String nodeName, ReportDefinition cancellation) {
-    if (environment.clock().getWallTimeMs() >= cancellation.descriptor().expiresAtMs()
-        || environment.topology().findNode(nodeName) == null) {
-      return;
-    }
-    var _ =
-        environment
-            .rpc()
-            .call(
-                nodeName,
-                Lane.QUERY,
-                ReportProtocol.STORE,
-                Message.of(new ReportProtocol.StoreRequest(cancellation, null)),
-                ReportProtocol.TIMEOUT_MS)
-            .whenCompleteAsync(
-                (_, failure) -> {
-                  if (failure != null) {
-                    environment
-                        .loop()
-                        .schedule(
-                            CANCELLATION_RETRY_DELAY_MS,
-                            () -> deliverCancellation(nodeName, cancellation));
-                  }
-                },
-                environment.loop());
   }
 
   /** Returns the rows of a succeeded run from {@code startRow} to the end of that row's block. */

@@ -384,6 +384,42 @@ class AsyncReportServiceTest {
     assertMatchesQuery(waitUntilFinished(submitted), QUERY);
   }
 
+  @Test
+  void undeliveredCancellationsRetainNoAdvertiserLists() {
+    ReportQuery query =
+        StoreCluster.createQuery(
+            "'advertiser': " + IntStream.rangeClosed(1_001, 4_000).boxed().toList());
+    String reportId = waitUntilFinished(submitReport(query)).descriptor().id();
+    simulation.getMachine("central-3").kill();
+    long initialHeapBytes = measureLiveHeapBytes();
+
+    for (int index = 0; index < 300; index++) {
+      simulation.await(getService(READER).cancelReport(reportId, _ -> true));
+    }
+    simulation.runFor(20_000);
+
+    // 300 layouts take 18 MB as JSON trees.
+    assertThat(measureLiveHeapBytes() - initialHeapBytes).isLessThan(8 << 20);
+  }
+
+  @Test
+  void isolatedNodeReceivesAllMissedCancellations() {
+    List<ReportStatus> reports =
+        Stream.generate(() -> waitUntilFinished(submitReport(QUERY))).limit(8).toList();
+    String isolatedNode = reports.getLast().nodeName();
+    setIsolated(isolatedNode, true);
+    for (ReportStatus report : reports) {
+      simulation.await(getService(READER).cancelReport(report.descriptor().id(), _ -> true));
+    }
+    simulation.runFor(120_000);
+    assertThat(getStoredBytes()).isPositive();
+
+    setIsolated(isolatedNode, false);
+    simulation.runFor(60_000);
+
+    assertThat(getStoredBytes()).isZero();
+  }
+
   private static long measureLiveHeapBytes() {
     // The serial collector compacts the whole heap only in every fourth collection.
     return IntStream.range(0, 4)
