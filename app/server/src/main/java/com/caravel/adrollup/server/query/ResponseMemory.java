@@ -8,6 +8,7 @@ import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.transport.Clock;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the memory and CPU of large responses that clients are still receiving. One caller may
  * fill the capacity, but takes at most half of it from the others, so its stalled downloads cannot
- * exclude them. The total can therefore reach 1.5 times the capacity. Thread-safe.
+ * exclude them. A caller's only reservation needs at most the other half, whatever its size. The
+ * total therefore stays below twice the capacity. Thread-safe.
  */
 public final class ResponseMemory {
   /** The connection limit bounds smaller responses, so slow downloads never cause their refusal. */
@@ -28,6 +30,7 @@ public final class ResponseMemory {
       new Semaphore(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4), true);
   private final Map<Long, Long> reportBytesByFlow = new ConcurrentHashMap<>();
   private final Map<Caller, Long> reservedBytesByCaller = new HashMap<>();
+  private final Set<Reservation> waitingReservations = new HashSet<>();
 
   /** The tokens of the same advertisers are one caller, and each other token is one. */
   private record Caller(Set<Long> advertisers, String subject, String tokenId) {
@@ -52,7 +55,7 @@ public final class ResponseMemory {
       if (byteCount > getUsableBytes()) {
         // The largest response leaves memory for its own names, which have another reservation.
         long targetBytes = Math.min(byteCount, capacityBytes - getFairShareBytes());
-        if (!tryAddReservation(caller, targetBytes - countedBytes)) {
+        if (targetBytes > countedBytes && !tryAddReservation(caller, countedBytes, targetBytes)) {
           return false;
         }
         countedBytes = targetBytes;
@@ -62,19 +65,33 @@ public final class ResponseMemory {
 
     /**
      * Works like {@link #tryGrow(long)}, but waits up to timeoutMs for other reservations to close.
+     * Of the reservations that already hold memory only the largest waits, to prevent a deadlock.
      */
     boolean awaitGrowth(long byteCount, long timeoutMs) throws InterruptedException {
       long deadlineMs = Clock.SYSTEM.getMonotonicMs() + timeoutMs;
       synchronized (ResponseMemory.this) {
-        while (!tryGrow(byteCount)) {
-          long remainingMs = deadlineMs - Clock.SYSTEM.getMonotonicMs();
-          if (remainingMs <= 0) {
-            return false;
+        try {
+          while (!tryGrow(byteCount)) {
+            long remainingMs = deadlineMs - Clock.SYSTEM.getMonotonicMs();
+            if (remainingMs <= 0 || blocksLargerReservation()) {
+              return false;
+            }
+            if (waitingReservations.add(this) && countedBytes > 0) {
+              ResponseMemory.this.notifyAll();
+            }
+            ResponseMemory.this.wait(remainingMs);
           }
-          ResponseMemory.this.wait(remainingMs);
+          return true;
+        } finally {
+          waitingReservations.remove(this);
         }
-        return true;
       }
+    }
+
+    private boolean blocksLargerReservation() {
+      return countedBytes > 0
+          && waitingReservations.stream()
+              .anyMatch(other -> !other.equals(this) && other.countedBytes >= countedBytes);
     }
 
     long getUsableBytes() {
@@ -159,11 +176,14 @@ public final class ResponseMemory {
     }
   }
 
-  private synchronized boolean tryAddReservation(Caller caller, long byteCount) {
-    if (countUnavailableBytes(caller) + byteCount > capacityBytes) {
+  private synchronized boolean tryAddReservation(
+      Caller caller, long countedBytes, long targetBytes) {
+    boolean isOnlyReservation = reservedBytesByCaller.getOrDefault(caller, 0L) == countedBytes;
+    long requiredBytes = isOnlyReservation ? Math.min(targetBytes, capacityBytes / 2) : targetBytes;
+    if (countUnavailableBytes(caller) - countedBytes + requiredBytes > capacityBytes) {
       return false;
     }
-    reservedBytesByCaller.merge(caller, byteCount, Long::sum);
+    reservedBytesByCaller.merge(caller, targetBytes - countedBytes, Long::sum);
     return true;
   }
 

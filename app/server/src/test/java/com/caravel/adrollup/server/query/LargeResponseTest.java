@@ -32,6 +32,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -165,6 +169,43 @@ class LargeResponseTest {
     first.close();
     second.close();
     assertThat(memory.createReservation(CALLER).tryGrow(8 << 20)).isTrue();
+  }
+
+  @Test
+  void oneCallerCannotExcludeTheLargestReservationOfAnother() {
+    ResponseMemory memory = new ResponseMemory(32 << 20);
+    Principal other = createPrincipal("other", Set.of(2L));
+    ResponseMemory.Reservation first = memory.createReservation(CALLER);
+    assertThat(first.tryGrow(40 << 20)).isTrue();
+
+    assertThat(memory.createReservation(other).tryGrow(40 << 20)).isTrue();
+
+    assertThat(first.tryGrow(41 << 20)).isTrue();
+    assertThat(List.of(CALLER, other, createPrincipal("third", Set.of(3L))))
+        .noneMatch(caller -> memory.createReservation(caller).tryGrow(1 << 20));
+  }
+
+  @Test
+  void growingReservationsDoNotDeadlock() throws InterruptedException {
+    ResponseMemory memory = new ResponseMemory(32 << 20);
+    List<Callable<Boolean>> tasks = new ArrayList<>();
+    for (int initialBytes : List.of(12 << 20, 20 << 20)) {
+      ResponseMemory.Reservation reservation = memory.createReservation(CALLER);
+      assertThat(reservation.tryGrow(initialBytes)).isTrue();
+      tasks.add(
+          () -> {
+            try (reservation) {
+              return reservation.awaitGrowth(24 << 20, 600_000);
+            }
+          });
+    }
+
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      assertThat(executor.invokeAll(tasks, 20, TimeUnit.SECONDS))
+          .noneMatch(Future::isCancelled)
+          .map(Future::resultNow)
+          .containsExactly(false, true);
+    }
   }
 
   @Test
