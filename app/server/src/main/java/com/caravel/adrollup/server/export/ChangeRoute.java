@@ -3,6 +3,8 @@ package com.caravel.adrollup.server.export;
 import com.caravel.adrollup.export.changes.ChangeFeed;
 import com.caravel.adrollup.export.changes.ChangePage;
 import com.caravel.adrollup.export.changes.ChangeRequest;
+import com.caravel.adrollup.export.changes.ReadData;
+import com.caravel.adrollup.export.changes.ReadTracker;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.PositionCodec;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
@@ -28,13 +30,15 @@ record ChangeRoute(
     AdvertiserRecords advertisers,
     ExpiryRecords expiries,
     ReadRecords reads,
+    ReadTracker readTracker,
     ResponseMemory responseMemory) {
   private static final long HEAP_BYTES_PER_PAIR = 64;
 
   void sendPage(Exchange exchange) throws IOException, InterruptedException {
     exchange.checkQueryParameters("cursor", "limit", "min_watermark", "integers_as_strings");
     boolean integersAsStrings = ReportRequests.readFlag(exchange, "integers_as_strings");
-    ChangePage page = fetchPage(exchange);
+    ChangePage page = fetchPage(exchange, /* hasFetchedListings= */ false);
+    exchange.awaitResult(readTracker.recordListing(page));
     advertisers.addAdvertisers(page.knownAdvertisers());
     responseMemory.sendResponse(
         exchange,
@@ -43,7 +47,8 @@ record ChangeRoute(
         output -> writePage(page, integersAsStrings, Json.MAPPER.createGenerator(output)));
   }
 
-  private ChangePage fetchPage(Exchange exchange) throws IOException, InterruptedException {
+  private ChangePage fetchPage(Exchange exchange, boolean hasFetchedListings)
+      throws IOException, InterruptedException {
     ChangeRequest request =
         new ChangeRequest(
             exchange.getQueryParameter("cursor"),
@@ -59,13 +64,21 @@ record ChangeRoute(
             expiries.readExpiredData(),
             reads.readLocalData());
     ChangePage page = exchange.awaitResult(feed.listChanges(request));
-    if (page.dependsOnReadData() && !reads.fetchData().equals(request.readData())) {
-      return fetchPage(exchange);
+    if (page.dependsOnReadData()) {
+      ReadData fetchedData = reads.fetchData();
+      // Only listings from before this request matter, so concurrent ones cause no further retry.
+      boolean isCurrent =
+          hasFetchedListings
+              ? fetchedData.hasSameDaysAndAdvertisers(request.readData())
+              : fetchedData.equals(request.readData());
+      if (!isCurrent) {
+        return fetchPage(exchange, /* hasFetchedListings= */ true);
+      }
     }
     return page.rollupFloorMs() != RetentionSettings.NO_FLOOR
             && (advertisers.hasAdvertisersBeyond(request.earlierAdvertisers())
                 || !expiries.fetchExpiredData().equals(request.expiredData()))
-        ? fetchPage(exchange)
+        ? fetchPage(exchange, hasFetchedListings)
         : page;
   }
 

@@ -59,7 +59,8 @@ public final class ExportFeature implements Feature {
                       return true;
                     }));
     ReadRecords reads = new ReadRecords(node.getComponent(DocumentStore.class));
-    queries.setReadListener(createReadTracker(node.getEnvironment().loop(), reads));
+    ReadTracker readTracker = createReadTracker(node.getEnvironment().loop(), reads);
+    queries.setReadListener(readTracker);
     ChangeRoute changes =
         new ChangeRoute(
             new ChangeFeed(node.getEnvironment(), queries),
@@ -67,6 +68,7 @@ public final class ExportFeature implements Feature {
             new AdvertiserRecords(node.getComponent(DocumentStore.class)),
             expiries,
             reads,
+            readTracker,
             responseMemory);
     node.getRouter().addRoute("GET", "/v1/changes", Scope.REPORT, changes::sendPage);
     node.getMetrics()

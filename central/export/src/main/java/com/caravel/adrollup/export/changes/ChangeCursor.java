@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,30 @@ record ChangeCursor(
         new Summary(sketch, previous.retained(), previous.fetchedHours()),
         null,
         0);
+  }
+
+  /**
+   * Adds the days that earlier calls with this cursor may have listed to its fetched hours. The
+   * client may have fetched them, and then discarded the next cursor.
+   */
+  ChangeCursor addListedDays(ReadData readData) {
+    FetchedHours fetchedHours = previous.fetchedHours();
+    if (fetchedHours == null) {
+      return this;
+    }
+    HourSketch sketch = previous.sketch();
+    List<Long> hourStartsMs =
+        readData
+            .streamListedDays(sketch.getCutoffMs())
+            .flatMap(ChangeListing::streamHours)
+            .boxed()
+            .toList();
+    return new ChangeCursor(
+        issuedAtMs,
+        unconfirmedGroups,
+        new Summary(sketch, previous.retained(), fetchedHours.withHours(hourStartsMs, sketch)),
+        next,
+        nextHourMs);
   }
 
   String encode(Topology topology) {

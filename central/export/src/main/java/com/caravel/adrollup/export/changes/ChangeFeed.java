@@ -75,7 +75,10 @@ public final class ChangeFeed {
     Topology topology = environment.topology();
     long nowMs = environment.clock().getWallTimeMs();
     ChangeCursor cursor =
-        request.cursor() == null ? null : ChangeCursor.decode(request.cursor(), topology, nowMs);
+        request.cursor() == null
+            ? null
+            : ChangeCursor.decode(request.cursor(), topology, nowMs)
+                .addListedDays(request.readData());
     ReportQuery query = createQuery(request, nowMs, request.requirement());
     CompletableFuture<Comparison> comparison =
         queries.runQuery(
@@ -307,7 +310,8 @@ public final class ChangeFeed {
         computePosition(comparison, confirmation),
         comparison.completeness(),
         comparison.progress().knownAdvertisers(),
-        comparison.listing().dependsOnReadData());
+        comparison.listing().dependsOnReadData(),
+        comparison.listing().createListedData(pairs));
   }
 
   /**

@@ -200,6 +200,19 @@ final class ChangeListing {
             || (fetchedHours.includesAllHours() && !divergentHours.includesAllHours()));
   }
 
+  /** Returns the days of the pairs that are outside the fetched hours of the request's cursor. */
+  ReadData createListedData(Pairs pairs) {
+    FetchedHours fetchedHours = cursor.previous().fetchedHours();
+    HourSketch sketch = cursor.previous().sketch();
+    Map<Long, Long> cutoffsMsByDay = new TreeMap<>();
+    for (long hour : pairs.advertisersByHour().keySet()) {
+      if (fetchedHours != null && !fetchedHours.includesHour(hour, sketch)) {
+        cutoffsMsByDay.put(hour - Math.floorMod(hour, DAY_MS), sketch.getCutoffMs());
+      }
+    }
+    return new ReadData(Set.of(), Set.of(), cutoffsMsByDay);
+  }
+
   private FetchedHours addFetchedHours(FetchedHours earlierPages, Pairs pairs, HourSketch sketch) {
     if (divergentHours.includesAllHours()) {
       return FetchedHours.of(earlierPages.processChecksum(), /* includesAllHours= */ true);
@@ -263,7 +276,7 @@ final class ChangeListing {
     return Objects.requireNonNullElse(cursor.next(), current);
   }
 
-  private static LongStream streamHours(long dayStartMs) {
+  static LongStream streamHours(long dayStartMs) {
     return LongStream.iterate(
         dayStartMs, hour -> hour < dayStartMs + DAY_MS, hour -> hour + HOUR_MS);
   }

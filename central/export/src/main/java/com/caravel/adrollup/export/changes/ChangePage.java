@@ -18,6 +18,7 @@ import java.util.Set;
  * @param knownAdvertisers all advertisers of the stores, for {@link
  *     ChangeRequest#earlierAdvertisers}; not for the client
  * @param dependsOnReadData whether an outdated {@link ChangeRequest#readData} can cause an omission
+ * @param listedData what a repeated call with the request's cursor must find in its readData
  */
 public record ChangePage(
     NavigableMap<Long, NavigableSet<Long>> advertisersByHour,
@@ -29,4 +30,5 @@ public record ChangePage(
     LogPosition position,
     Completeness completeness,
     Set<Long> knownAdvertisers,
-    boolean dependsOnReadData) {}
+    boolean dependsOnReadData,
+    ReadData listedData) {}

@@ -6,6 +6,7 @@ import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -25,6 +26,9 @@ public final class ReadTracker implements ReadListener {
   private final Function<ReadData, CompletableFuture<?>> writer;
   private ReadData recordedData = ReadData.NONE;
   private long recordedAdvertiserChecksum;
+
+  /** Each write includes the data of all queued ones, which then need no write of their own. */
+  private ReadData enqueuedData = ReadData.NONE;
 
   /** Its result is whether the write succeeded. */
   private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
@@ -54,16 +58,25 @@ public final class ReadTracker implements ReadListener {
             });
   }
 
+  /** Records the {@link ChangePage#listedData} of page before the client gets it. Thread-safe. */
+  public CompletableFuture<?> recordListing(ChangePage page) {
+    CompletableFuture<Boolean> completed = CompletableFuture.completedFuture(true);
+    return page.listedData().equals(ReadData.NONE)
+        ? completed
+        : completed.thenComposeAsync(_ -> enqueueWrite(page.listedData()), loop);
+  }
+
   private static ReadData findNewData(
       StoreSnapshot snapshot, ReadData recorded, boolean listsAdvertisers) {
     Set<Long> advertisers =
         new HashSet<>(listsAdvertisers ? snapshot.listKnownAdvertisers() : Set.of());
     advertisers.removeAll(recorded.advertisers());
-    return new ReadData(snapshot.listDaysExcept(recorded.dayStartsMs()), advertisers);
+    return new ReadData(snapshot.listDaysExcept(recorded.dayStartsMs()), advertisers, Map.of());
   }
 
   /** The result fails after a timeout, so that the query continues on another replica. */
   private CompletableFuture<Boolean> enqueueWrite(ReadData data) {
+    enqueuedData = enqueuedData.union(data);
     lastWrite =
         lastWrite.thenCompose(hasSucceeded -> writeData(data, /* logsFailure= */ hasSucceeded));
     CompletableFuture<Boolean> result = lastWrite.copy();
@@ -81,10 +94,10 @@ public final class ReadTracker implements ReadListener {
 
   /** A write error does not fail the query, because reports must continue on full disks. */
   private CompletableFuture<Boolean> writeData(ReadData data, boolean logsFailure) {
-    ReadData union = recordedData.union(data);
-    if (union.equals(recordedData)) {
+    if (recordedData.union(data).equals(recordedData)) {
       return CompletableFuture.completedFuture(true);
     }
+    ReadData union = enqueuedData;
     return writer
         .apply(union)
         .handleAsync(

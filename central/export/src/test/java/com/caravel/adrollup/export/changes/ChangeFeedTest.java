@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -54,6 +55,7 @@ class ChangeFeedTest {
   }
 
   private ReadData readData = ReadData.NONE;
+  private final Map<String, ReadTracker> readTrackersByNode = new HashMap<>();
   private final StoreCluster cluster =
       new StoreCluster(3, Settings.DEFAULTS.with("max_fan_out", "2"), EVENTS);
   private final List<ChangeFeed> feeds =
@@ -152,6 +154,39 @@ class ChangeFeedTest {
     assertThat(listChanges())
         .contains(Pair.of(event))
         .allMatch(pair -> pair.hourStartMs() == START_MS);
+    assertThat(listChanges()).isEmpty();
+  }
+
+  @Test
+  void repeatedCallListsADisappearedEventOfTheDiscardedListing() {
+    assertRepeatedCallListsADisappearedEvent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A node that cannot record the listed days sends the page anyway",
+      withExceptions = AssertionError.class)
+  void repeatedCallListsAnEventOfAnUnrecordedListing() {
+    setReadWriter(cluster.getNode("central-1"), _ -> createFailedWrite());
+
+    assertRepeatedCallListsADisappearedEvent();
+  }
+
+  private void assertRepeatedCallListsADisappearedEvent() {
+    assertThat(listChanges()).isEmpty();
+    ChangePage storedPage = lastPage;
+    Event event = Event.builder("unacknowledged", START_MS, EventType.CLICK, 1).build();
+    saveEvents(List.of(event), cluster.simulation.getTimeMs());
+    assertThat(listChanges()).containsExactly(Pair.of(event));
+
+    restartNodes();
+    lastPage = storedPage;
+
+    assertThat(listChanges())
+        .contains(Pair.of(event))
+        .allMatch(pair -> pair.hourStartMs() / DAY_MS == START_MS / DAY_MS);
+    assertThat(listChanges()).isEmpty();
+    restartNodes();
     assertThat(listChanges()).isEmpty();
   }
 
@@ -449,9 +484,11 @@ class ChangeFeedTest {
     return CompletableFuture.failedFuture(new IOException("No space left on device"));
   }
 
-  private static void setReadWriter(
+  private void setReadWriter(
       StoreCluster.Node node, Function<ReadData, CompletableFuture<?>> writer) {
-    node.queries().setReadListener(new ReadTracker(node.environment().loop(), writer));
+    ReadTracker tracker = new ReadTracker(node.environment().loop(), writer);
+    readTrackersByNode.put(node.environment().nodeName(), tracker);
+    node.queries().setReadListener(tracker);
   }
 
   /** Queries advertiser with the position of the last page, as a copy does. */
@@ -526,6 +563,8 @@ class ChangeFeedTest {
     }
     ChangePage result = cluster.simulation.await(page);
     assertThat(result.cursor()).hasSizeLessThanOrEqualTo(3_100);
+    cluster.simulation.await(
+        Objects.requireNonNull(readTrackersByNode.get("central-1")).recordListing(result));
     earlierAdvertisers.addAll(result.knownAdvertisers());
     return result;
   }
