@@ -149,6 +149,7 @@ public final class StatementIndex {
     }
     StoredOverlaps overlaps = readStoredOverlaps(replaces);
     readStoredOverlaps(null).checkReplacement(replaces, overlaps, settings);
+    overlaps.checkVersion1Replacement(store, summariesById, getSummary(replaces));
     return readChain(previous == null ? replaced.previous() : previous, overlaps);
   }
 
