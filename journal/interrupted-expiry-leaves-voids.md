@@ -7,6 +7,7 @@
 **Cause.** Only the killed process knew which days it had checked.
 
 **Fix.** The topology with the floors has `retention_untrimmed_from`. Every expiry first trims those days, and clears the setting.
+A second independent test found that a concurrent expiry overwrote it. A checked one now keeps the earlier day (`RetentionCommandTest.expiryKeepsTheUntrimmedDaysOfAConcurrentOne`).
 
 **Cost.** One more topology version for each expiry of raw rows.
 

@@ -167,6 +167,20 @@ class RetentionCommandTest {
   }
 
   @Test
+  void expiryKeepsTheUntrimmedDaysOfAConcurrentOne() throws Exception {
+    Settings published = Settings.DEFAULTS;
+    for (String rawFloor : List.of("2026-01-15", "2026-01-20")) {
+      RaiseRetentionFloors change = new RaiseRetentionFloors(rawFloor, null, true);
+      publishNextStep(change);
+      published = publishNextStep(change);
+    }
+
+    assertThat(published.asMap())
+        .containsEntry(RetentionSettings.UNTRIMMED_FROM.key(), "1970-01-01")
+        .containsEntry(RetentionSettings.CHECKED_EXPIRIES.key(), ",,2026-01-20,");
+  }
+
+  @Test
   void firstRollingWindowIgnoresAJumpOfAllClocks() throws Exception {
     // All clocks seem to have jumped from this time since the cluster was created.
     try (Stream<Path> files = Files.list(directory.root().resolve("keys"))) {

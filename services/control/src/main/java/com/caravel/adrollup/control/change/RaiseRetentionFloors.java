@@ -99,7 +99,10 @@ public final class RaiseRetentionFloors implements TopologyChange {
       target = CheckedExpiries.recordExpiry(current, target);
     }
     long previousFloorMs = current.get(RetentionSettings.RAW_FLOOR);
-    if (target.get(RetentionSettings.RAW_FLOOR) > previousFloorMs) {
+    // The days of a concurrent expiry may still be untrimmed.
+    boolean extendsUntrimmedDays =
+        isChecked && current.get(RetentionSettings.UNTRIMMED_FROM) != RetentionSettings.NO_FLOOR;
+    if (target.get(RetentionSettings.RAW_FLOOR) > previousFloorMs && !extendsUntrimmedDays) {
       LocalDate previousFloor =
           LocalDate.ofInstant(Instant.ofEpochMilli(Math.max(0, previousFloorMs)), ZoneOffset.UTC);
       target =
