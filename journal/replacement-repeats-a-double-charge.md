@@ -25,3 +25,6 @@ Where such a period is the whole overlap, those adjustments give the amount with
 So replacing one gets `statement_conflict` if the other chain has adjusted one of the same campaigns, unless that chain adjusts the whole period.
 
 **Tests.** The replacement cases of `ChainOwnershipTest`. `BillingModelTest` had expected case 1. It now allows only the excess in valid statements of 0.2.0, and also replaces them after deletions.
+
+Its seed 6172 with different bounds fails an intermediate check, which is too strict. One chain's statement of 0.2.0 billed 116, the other chain refunded it, and the first statement was then replaced.
+The net is -116 until the refunding chain's next statement. `/v1/unbilled` lists the 116 meanwhile, and the final checks pass.
