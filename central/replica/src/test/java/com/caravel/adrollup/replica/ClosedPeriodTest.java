@@ -1,6 +1,7 @@
 package com.caravel.adrollup.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.log.SiteLog;
@@ -15,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClosedPeriodTest {
   private static final long HOUR_MS = Duration.ofHours(1).toMillis();
@@ -90,6 +92,40 @@ class ClosedPeriodTest {
       checkEventTime(simulation.getTimeMs() - MAX_LATENESS_MS);
       setClockOffsets(List.of(nodeName), 0);
     }
+  }
+
+  @Test
+  void oneFastSiteClockAndAFastMirrorCloseNoPeriod() {
+    List<String> fastNodes = advanceClocksOfWriterAndMirror();
+    fixture
+        .getLog(fixture.siteNodes.getLast())
+        .checkPeriodOpen(simulation.getTimeMs() - MAX_LATENESS_MS);
+
+    assertLateEventsAdmittedAfterCorrection(fastNodes);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The stopped node may have taken part in a checkpoint with the fast node",
+      withExceptions = AssertionError.class)
+  void oneFastSiteClockAndAFastMirrorCloseNoPeriodWhileANodeIsDown() {
+    simulation.getMachine(fixture.siteNodes.getLast()).kill();
+
+    assertLateEventsAdmittedAfterCorrection(advanceClocksOfWriterAndMirror());
+  }
+
+  private List<String> advanceClocksOfWriterAndMirror() {
+    List<String> fastNodes = List.of(writer, fixture.getCandidate(0));
+    setClockOffsets(fastNodes, MAX_LATENESS_MS);
+    simulation.runFor(20_000);
+    return fastNodes;
+  }
+
+  private void assertLateEventsAdmittedAfterCorrection(List<String> fastNodes) {
+    setClockOffsets(fastNodes, 0);
+    simulation.runFor(20_000);
+    assertThatCode(() -> checkEventTime(simulation.getTimeMs() - MAX_LATENESS_MS))
+        .doesNotThrowAnyException();
   }
 
   @Test

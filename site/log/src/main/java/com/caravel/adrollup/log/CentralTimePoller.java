@@ -35,7 +35,7 @@ final class CentralTimePoller {
   /** Starts a round if one is due. Call it whenever a central node has reached this node. */
   void pollIfDue() {
     long startMs = environment.clock().getMonotonicMs();
-    boolean mayLowerBound = bound.isAheadOfGroupClocks();
+    boolean mayLowerBound = bound.isAheadOfGroupClocks() || bound.isUnconfirmed();
     long intervalMs = mayLowerBound || bound.getOwnBoundMs() == 0 ? SHORT_INTERVAL_MS : INTERVAL_MS;
     if (running || startMs - lastSuccessMs < intervalMs) {
       return;
@@ -56,14 +56,16 @@ final class CentralTimePoller {
                       if (times.size() >= 2) {
                         lastSuccessMs = startMs;
                         if (mayLowerBound) {
-                          bound.correctBound(
-                              times.stream()
-                                  .mapToLong(CentralTime::wallTimeMs)
-                                  .max()
-                                  .orElseThrow());
+                          lowerBound(times);
                         }
                       }
                     }));
+  }
+
+  private void lowerBound(List<CentralTime> times) {
+    bound.correctBound(times.stream().mapToLong(CentralTime::wallTimeMs).max().orElseThrow());
+    bound.lowerUnconfirmedBound(
+        times.stream().mapToLong(CentralTime::maxWatermarkMs).max().orElseThrow());
   }
 
   /** A period is closed only if it is closed in every shard, so one shard can raise the bound. */

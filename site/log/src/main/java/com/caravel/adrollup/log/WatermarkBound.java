@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * An upper bound of the group's watermark, which keeps live events out of closed periods however
- * slow the clocks are. A checkpoint needs two nodes, so this node or either peer took part in the
+ * slow the clocks are. A checkpoint needs two nodes, so this node or both peers took part in the
  * latest one. Event loop only, unless a method says otherwise.
  */
 final class WatermarkBound {
@@ -32,9 +33,10 @@ final class WatermarkBound {
   private static final long MAX_REQUEST_DELAY_MS = CommonSettings.CLOCK_TOLERANCE.toMillis() / 2;
   private static final long MAX_PEER_AGE_MS = 180_000;
   private static final long REFRESH_INTERVAL_MS = 60_000;
+  private static final long MAX_RECENT_PEER_AGE_MS = 15_000;
   private static final long REQUEST_TIMEOUT_MS = 5_000;
 
-  private record PeerBound(long boundMs, long requestMonotonicMs) {}
+  private record PeerBound(long boundMs, long requestMonotonicMs, boolean caughtUp) {}
 
   private final NodeEnvironment environment;
   private final GroupClock clock;
@@ -44,6 +46,7 @@ final class WatermarkBound {
   private final Map<String, PeerBound> boundsByPeer = new ConcurrentHashMap<>();
   private volatile long ownBoundMs;
   private long storedBoundMs;
+  private long lastRaiseMonotonicMs = Long.MIN_VALUE;
 
   /** Until a mirror arrives: an empty or old disk lacks a bound that this node's peers share. */
   private boolean adoptsPeerBounds = true;
@@ -88,7 +91,10 @@ final class WatermarkBound {
 
   /** Records a time that has passed, unless several clocks are fast. */
   void raiseBound(long timeMs) {
-    setOwnBound(Math.max(ownBoundMs, timeMs));
+    if (timeMs > ownBoundMs) {
+      lastRaiseMonotonicMs = environment.clock().getMonotonicMs();
+      setOwnBound(timeMs);
+    }
   }
 
   /** Returns whether {@link #correctBound} can lower the bound. */
@@ -101,6 +107,24 @@ final class WatermarkBound {
     long latestMs = Math.max(maxCentralTimeMs, environment.clock().getWallTimeMs());
     if (isFromFastClocks(latestMs)) {
       setOwnBound(latestMs);
+    }
+  }
+
+  /** Returns whether the own bound exceeds the wall time and both peers' bounds. Thread-safe. */
+  boolean isUnconfirmed() {
+    List<PeerBound> peerBounds = listRecentPeerBounds();
+    long wallTimeMs = environment.clock().getWallTimeMs();
+    return !peerBounds.isEmpty()
+        && ownBoundMs - computeMaxBoundMs(peerBounds, wallTimeMs) > REFRESH_INTERVAL_MS;
+  }
+
+  /** Lowers a bound that no checkpoint has reached, because neither peer shares it. */
+  void lowerUnconfirmedBound(long maxCentralWatermarkMs) {
+    List<PeerBound> peerBounds = listRecentPeerBounds();
+    if (isUnconfirmed()
+        && peerBounds.stream().allMatch(peer -> peer.requestMonotonicMs() > lastRaiseMonotonicMs)) {
+      long minBoundMs = Math.max(maxCentralWatermarkMs, environment.clock().getWallTimeMs());
+      setOwnBound(Math.min(ownBoundMs, computeMaxBoundMs(peerBounds, minBoundMs)));
     }
   }
 
@@ -124,7 +148,7 @@ final class WatermarkBound {
     }
     boundsByPeer.merge(
         inventory.writerStream().node(),
-        new PeerBound(inventory.watermarkBoundMs(), requestMonotonicMs),
+        new PeerBound(inventory.watermarkBoundMs(), requestMonotonicMs, inventory.caughtUp()),
         (known, added) -> added.requestMonotonicMs() < known.requestMonotonicMs() ? known : added);
   }
 
@@ -157,20 +181,36 @@ final class WatermarkBound {
 
   /**
    * Returns the event time before which {@link #checkPeriodOpen} fails for every retry. Returns 0
-   * if that is after wallTimeMs, because such a bound can be lowered. Thread-safe.
+   * if that is after wallTimeMs or {@link #isUnconfirmed}, because such a bound can be lowered.
+   * Thread-safe.
    */
   long getOpenPeriodStartMs(long wallTimeMs) {
     long boundMs = computeGroupBoundMs(listPeerBoundsWithin(MAX_PEER_AGE_MS), wallTimeMs);
     long startMs = computeMinEventTimeMs(boundMs);
-    return startMs > wallTimeMs ? 0 : startMs;
+    return startMs > wallTimeMs || isUnconfirmed() ? 0 : startMs;
   }
 
   private long computeGroupBoundMs(List<PeerBound> peerBounds, long wallTimeMs) {
     long boundMs = Math.max(ownBoundMs, wallTimeMs);
-    for (PeerBound peer : peerBounds) {
-      boundMs = Math.max(boundMs, peer.boundMs());
-    }
-    return boundMs;
+    // A checkpoint without this node has raised the bounds of both peers.
+    OptionalLong sharedBoundMs =
+        listRecentPeerBounds().stream().mapToLong(PeerBound::boundMs).min();
+    return sharedBoundMs.isPresent()
+        ? Math.max(boundMs, sharedBoundMs.getAsLong())
+        : computeMaxBoundMs(peerBounds, boundMs);
+  }
+
+  private static long computeMaxBoundMs(List<PeerBound> peerBounds, long minBoundMs) {
+    return peerBounds.stream().mapToLong(PeerBound::boundMs).reduce(minBoundMs, Math::max);
+  }
+
+  /** Returns both peers' bounds, or none unless both have caught up and recently reported one. */
+  private List<PeerBound> listRecentPeerBounds() {
+    List<PeerBound> peerBounds =
+        listPeerBoundsWithin(MAX_RECENT_PEER_AGE_MS).stream()
+            .filter(peer -> peer.caughtUp() && peer.boundMs() > 0)
+            .toList();
+    return peerBounds.size() == peerNames.size() ? peerBounds : List.of();
   }
 
   private CompletableFuture<Void> requestPeerBounds() {
