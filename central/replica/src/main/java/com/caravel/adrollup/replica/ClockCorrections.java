@@ -41,8 +41,9 @@ final class ClockCorrections {
       List<TimeRange> ranges,
       @Nullable BootTime bootTime,
       @Nullable Map<String, Long> confirmedWatermarksMs,
-      @Nullable List<SuspectedCorrection> suspected) {
-    static final State EMPTY = new State(List.of(), null, null, null);
+      @Nullable List<SuspectedCorrection> suspected,
+      @Nullable Map<String, List<TimeRange>> suspectedRangesByPeer) {
+    static final State EMPTY = new State(List.of(), null, null, null, null);
   }
 
   private final StateFileWriter<State> writer;
@@ -52,6 +53,8 @@ final class ClockCorrections {
   private Map<String, Long> confirmedWatermarksMs;
   // Their clocks are read at monotonic time 0.
   private final List<SuspectedCorrection> suspected = new ArrayList<>();
+  // Permanent after a reboot, during which this replica's clock may have been corrected too.
+  private final Map<String, List<TimeRange>> suspectedRangesByPeer = new TreeMap<>();
 
   ClockCorrections(NodeEnvironment environment, State stored) {
     writer = new StateFileWriter<>(environment, FILE);
@@ -59,20 +62,29 @@ final class ClockCorrections {
     bootTime = stored.bootTime();
     confirmedWatermarksMs = Objects.requireNonNullElse(stored.confirmedWatermarksMs(), Map.of());
     clock = environment.clock();
-    restoreSuspected(Objects.requireNonNullElse(stored.suspected(), List.of()));
+    restoreSuspected(
+        Objects.requireNonNullElse(stored.suspected(), List.of()),
+        Objects.requireNonNullElse(stored.suspectedRangesByPeer(), Map.of()));
   }
 
-  private void restoreSuspected(List<SuspectedCorrection> stored) {
+  private void restoreSuspected(
+      List<SuspectedCorrection> stored, Map<String, List<TimeRange>> storedRangesByPeer) {
     BootTime current = clock.getBootTime();
     if (bootTime != null && current != null && bootTime.bootId().equals(current.bootId())) {
       suspected.addAll(SuspectedCorrection.advanceClocks(stored, -getBootMonotonicMs()));
+      suspectedRangesByPeer.putAll(storedRangesByPeer);
     } else {
-      addRanges(
-          stored.stream()
-              .filter(SuspectedCorrection::survivesReboot)
-              .map(SuspectedCorrection::range)
-              .toList());
+      List<TimeRange> addedRanges = new ArrayList<>(listRangesSurvivingReboot(stored));
+      storedRangesByPeer.values().forEach(addedRanges::addAll);
+      addRanges(addedRanges);
     }
+  }
+
+  private static List<TimeRange> listRangesSurvivingReboot(List<SuspectedCorrection> corrections) {
+    return corrections.stream()
+        .filter(SuspectedCorrection::survivesReboot)
+        .map(SuspectedCorrection::range)
+        .toList();
   }
 
   /** Blocks. */
@@ -182,6 +194,15 @@ final class ClockCorrections {
     return suspected.stream().map(SuspectedCorrection::range).toList();
   }
 
+  /** Replaces the stored findings of peerName, which may be unreachable after a reboot. */
+  void recordPeerSuspected(String peerName, List<SuspectedCorrection> peerCorrections) {
+    List<TimeRange> peerRanges = listRangesSurvivingReboot(peerCorrections);
+    if (!peerRanges.equals(suspectedRangesByPeer.getOrDefault(peerName, List.of()))) {
+      suspectedRangesByPeer.put(peerName, peerRanges);
+      writeState();
+    }
+  }
+
   /** Passes to {@link #addRanges} those findings of a peer with which the wall clock agrees. */
   boolean confirmSuspected(List<SuspectedCorrection> peerCorrections) {
     return addRanges(
@@ -215,7 +236,8 @@ final class ClockCorrections {
             ranges,
             bootTime,
             confirmedWatermarksMs,
-            SuspectedCorrection.advanceClocks(suspected, getBootMonotonicMs())));
+            SuspectedCorrection.advanceClocks(suspected, getBootMonotonicMs()),
+            new TreeMap<>(suspectedRangesByPeer)));
   }
 
   /** Returns the monotonic time of the machine's boot, or 0 if it is unknown. */

@@ -189,7 +189,7 @@ final class PeerMonitor {
           catchUpTarget == null
               ? newState.coverage()
               : catchUpTarget.intersection(newState.coverage());
-      watermarks.addPeerState(newState);
+      watermarks.addPeerState(nodeName, newState);
     }
   }
 }

@@ -114,7 +114,8 @@ final class WatermarkTracker {
   }
 
   /** Takes over the clock corrections of a peer, and its watermarks as checkpoints. */
-  void addPeerState(PeerMonitor.State peer) {
+  void addPeerState(String peerName, PeerMonitor.State peer) {
+    corrections.recordPeerSuspected(peerName, peer.suspectedCorrections());
     boolean hasNewRange = corrections.addRanges(peer.clockCorrections());
     hasNewRange |= corrections.confirmSuspected(peer.suspectedCorrections());
     if (hasNewRange) {

@@ -262,6 +262,30 @@ class WatermarkAgeTest {
     assertNoWatermarkAfter(cutTimeMs);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebootedReplicasKeepTheCorrectionOfAStoppedPeer(boolean restartsBeforeReboot) {
+    long cutTimeMs = cutLinkUnderFastClocks();
+    setClockOffsets(List.of("central-1"), 0);
+    simulation.runFor(10_000);
+    simulation.getMachine("central-1").kill();
+    List<String> rebootedNodes = List.of("central-2", "central-3");
+    if (restartsBeforeReboot) {
+      rebootedNodes.forEach(fixture::startNode);
+      simulation.runFor(5_000);
+    }
+    rebootedNodes.forEach(nodeName -> simulation.getMachine(nodeName).cutPower());
+    setClockOffsets(rebootedNodes, 0);
+    simulation.skipTime(2 * HOUR_MS);
+
+    rebootedNodes.forEach(fixture::startNode);
+    simulation.runFor(10_000);
+
+    assertThat(rebootedNodes)
+        .map(this::readStatedWatermarkMs)
+        .allMatch(timeMs -> timeMs <= cutTimeMs);
+  }
+
   private long cutLinkAndReadWatermarkMs() {
     fixture.writeFor(5_000);
     fixture.setLinkCut(true);
