@@ -100,6 +100,23 @@ class CentralTimeTest {
     assertOnlyOpenPeriodsAdmitted(fixture, watermarkMs);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A group without a stored bound cannot learn a watermark that the replicas discarded",
+      withExceptions = AssertionError.class)
+  void groupThatStartsEmptyWhileAllClocksAreSlowChangesNoClosedPeriod() {
+    ReplicationFixture fixture = createFixture(FeatureLevel.LATEST);
+    long watermarkMs = fixture.getWatermarkMs("central-1");
+    setClocksBack(fixture, fixture.siteNodes, 6);
+    setClocksBack(fixture, fixture.centralNodes, 6);
+    fixture.siteNodes.forEach(
+        name -> fixture.simulation.getMachine(name).replaceDisk(new SimulatedDisk(1)));
+    fixture.siteNodes.forEach(fixture::startNode);
+    fixture.simulation.runFor(10_000);
+
+    assertOnlyOpenPeriodsAdmitted(fixture, watermarkMs);
+  }
+
   private static ReplicationFixture createFixture(int featureLevel) {
     return new ReplicationFixture(
         1, 1, Settings.DEFAULTS.with(FeatureLevel.SETTING.key(), Integer.toString(featureLevel)));

@@ -30,13 +30,15 @@ public record ClusterObservation(
     Map<String, RetiredLog> retiredLogs) {
   private static final long RETRY_AFTER_MS = 1_000;
 
-  /** The inventory of a site node. */
+  /** The inventory of a site node. Its times are 0 if they are unknown. */
   public record SiteNode(
       boolean caughtUp,
       Coverage stored,
       Coverage released,
       @Nullable String diskId,
-      boolean trusted) {}
+      boolean trusted,
+      long wallTimeMs,
+      long watermarkBoundMs) {}
 
   /**
    * The contents of a replica.

@@ -214,7 +214,9 @@ public final class TopologyService {
                     inventory.stored(),
                     inventory.released(),
                     inventory.disk() == null ? null : inventory.disk().id(),
-                    disks.isTrusted(inventory))));
+                    disks.isTrusted(inventory),
+                    inventory.wallTimeMs(),
+                    inventory.watermarkBoundMs())));
     return siteNodes;
   }
 

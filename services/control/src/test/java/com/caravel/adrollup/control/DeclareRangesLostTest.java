@@ -26,7 +26,7 @@ class DeclareRangesLostTest {
     Map<String, SiteNode> siteNodes = new HashMap<>();
     for (String name : topology.getGroup("east").nodes()) {
       siteNodes.put(
-          name, new SiteNode(true, Coverage.of(STREAM, 0, 1), Coverage.EMPTY, name, true));
+          name, new SiteNode(true, Coverage.of(STREAM, 0, 1), Coverage.EMPTY, name, true, 0, 0));
     }
     Map<String, ReplicaNode> replicas = new HashMap<>();
     for (Shard shard : topology.shards()) {

@@ -1,10 +1,12 @@
 package com.caravel.adrollup.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.control.change.LatenessFence;
 import com.caravel.adrollup.control.change.Step;
 import com.caravel.adrollup.control.change.UpdateSettings;
+import com.caravel.adrollup.model.Build;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.settings.LatenessSettings;
 import com.caravel.adrollup.model.settings.Settings;
@@ -14,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LatenessFenceTest {
   private static final long NOW_MS = 1_790_000_000_000L;
@@ -29,10 +33,7 @@ class LatenessFenceTest {
     setMaxLateness("12h");
     assertThat(getLatenessHours(NOW_MS + HOUR_MS)).isEqualTo(48);
 
-    for (String name : topology.groups().getFirst().nodes()) {
-      reachableNodes.put(
-          name, new ClusterObservation.SiteNode(true, Coverage.EMPTY, Coverage.EMPTY, name, true));
-    }
+    addSiteNodes(NOW_MS, NOW_MS);
     setMaxLateness("12h");
 
     assertThat(getLatenessHours(NOW_MS)).isEqualTo(48);
@@ -77,6 +78,35 @@ class LatenessFenceTest {
 
     setMaxLateness("48h");
     assertThat(getAcceptedHours(NOW_MS)).isEqualTo(24);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 0, 6", "0, 6, 6", "-720, -720, -720"})
+  void raiseTakesItsTimeFromTheSites(long clockHours, long boundHours, long expectedHours) {
+    addSiteNodes(NOW_MS + clockHours * HOUR_MS, NOW_MS + boundHours * HOUR_MS);
+    setMaxLateness("72h");
+
+    assertThat(getAcceptedHours(NOW_MS + (expectedHours + 1) * HOUR_MS)).isEqualTo(49);
+  }
+
+  @Test
+  void raiseRequiresUpgradedSiteNodes() {
+    LatenessFence.checkRaiseSupported(topology, Map.of("east-1", new Build("0.3.0", 2)));
+
+    assertThatThrownBy(
+            () ->
+                LatenessFence.checkRaiseSupported(
+                    topology, Map.of("east-1", new Build("0.2.0", 2))))
+        .hasMessageContaining("Upgrade the nodes [east-1]");
+  }
+
+  private void addSiteNodes(long wallTimeMs, long boundMs) {
+    for (String name : topology.groups().getFirst().nodes()) {
+      reachableNodes.put(
+          name,
+          new ClusterObservation.SiteNode(
+              true, Coverage.EMPTY, Coverage.EMPTY, name, true, wallTimeMs, boundMs));
+    }
   }
 
   private long getAcceptedHours(long timeMs) {

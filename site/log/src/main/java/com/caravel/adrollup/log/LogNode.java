@@ -194,6 +194,7 @@ final class LogNode {
         unreleasedBytes,
         store.getUsableBytes(),
         store.getCorruptFileCount(),
+        watermarkBound.getOwnBoundMs(),
         synchronizers.stream().map(PeerSynchronizer::getStatus).toList());
   }
 

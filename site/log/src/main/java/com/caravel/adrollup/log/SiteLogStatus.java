@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param pendingBytes the size of the batches that wait for an acknowledgement
  * @param unreleasedBytes an estimate that assumes batches of equal size within a file
  * @param corruptFileCount the number of corrupt or missing files that the node has found
+ * @param watermarkBoundMs the node's {@link WatermarkBound}, or 0
  */
 public record SiteLogStatus(
     boolean caughtUp,
@@ -31,9 +32,10 @@ public record SiteLogStatus(
     long unreleasedBytes,
     long usableDiskBytes,
     long corruptFileCount,
+    long watermarkBoundMs,
     List<PeerStatus> peers) {
   static final SiteLogStatus STARTING =
-      new SiteLogStatus(false, "log_starting", null, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
+      new SiteLogStatus(false, "log_starting", null, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
 
   /**
    * Returns the error code with which every write would fail, or null. Overload is omitted, because

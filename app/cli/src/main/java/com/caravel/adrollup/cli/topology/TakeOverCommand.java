@@ -8,7 +8,11 @@ import com.caravel.adrollup.cli.connection.DirectoryOption;
 import com.caravel.adrollup.cli.connection.OperatorConnections;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.control.TopologyRules;
+import com.caravel.adrollup.control.change.LatenessFence;
+import com.caravel.adrollup.log.SiteLogStatus;
+import com.caravel.adrollup.model.Build;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.ManagedSettings;
 import com.caravel.adrollup.model.settings.SettingChanges;
 import com.caravel.adrollup.model.settings.Settings;
@@ -20,11 +24,15 @@ import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.model.topology.TopologyBuilder;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.health.NodeStatus;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
+import com.caravel.adrollup.server.sitelog.SiteLogFeature;
 import com.caravel.adrollup.server.topology.TopologyFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,6 +43,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -84,6 +93,16 @@ public final class TakeOverCommand implements Callable<Integer> {
   @Option(names = "--yes", description = "Confirms that the nodes which do not answer are lost.")
   private boolean confirmed;
 
+  private final Clock clock;
+
+  public TakeOverCommand() {
+    this(Clock.systemUTC());
+  }
+
+  public TakeOverCommand(Clock clock) {
+    this.clock = clock;
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     new Settings(settings).validate(Features.getAllSettings());
@@ -92,10 +111,7 @@ public final class TakeOverCommand implements Callable<Integer> {
     Set<String> answeringNodes = synchronizeDirectory(directory);
     Topology current = directory.readTopology();
     var storage =
-        new ClusterStorage(
-            current.withSettings(
-                SettingChanges.applyChanges(
-                    current.settings(), settings, System.currentTimeMillis())));
+        new ClusterStorage(current.withSettings(applySettings(directory, current, answeringNodes)));
     for (int shardId : splitShardIds) {
       storage =
           new ClusterStorage(
@@ -135,6 +151,35 @@ public final class TakeOverCommand implements Callable<Integer> {
     return 0;
   }
 
+  private Settings applySettings(
+      ClusterDirectory directory, Topology current, Set<String> answeringNodes) {
+    List<Long> wallTimesMs = new ArrayList<>(List.of(clock.millis()));
+    List<Long> boundsMs = new ArrayList<>();
+    Map<String, Build> buildsByNode = new TreeMap<>();
+    if (settings.containsKey(CommonSettings.MAX_LATENESS.key())) {
+      for (String nodeName : answeringNodes) {
+        fetchJson(
+                directory,
+                current.getNode(nodeName),
+                "/v1/status",
+                json -> Json.convertMessage(json, NodeStatus.class))
+            .ifPresent(
+                status -> {
+                  wallTimesMs.add(status.timeMs());
+                  buildsByNode.put(nodeName, status.build());
+                  SiteLogStatus log =
+                      status.findSection(SiteLogFeature.STATUS_SECTION, SiteLogStatus.class);
+                  boundsMs.add(log == null ? 0 : log.watermarkBoundMs());
+                });
+      }
+    }
+    if (LatenessFence.isRaise(current.settings(), settings)) {
+      LatenessFence.checkRaiseSupported(current, buildsByNode);
+    }
+    return SettingChanges.applyChanges(
+        current.settings(), settings, LatenessFence.computeChangeTimeMs(wallTimesMs, boundsMs));
+  }
+
   /** Stores the newest topology that any node has, and returns the nodes that answer. */
   private static Set<String> synchronizeDirectory(ClusterDirectory directory) throws IOException {
     Topology known = directory.readTopology();
@@ -164,13 +209,21 @@ public final class TakeOverCommand implements Callable<Integer> {
   }
 
   private static Optional<Topology> fetchTopology(ClusterDirectory directory, NodeSpec node) {
+    return fetchJson(
+        directory,
+        node,
+        TopologyFeature.TOPOLOGY_PATH,
+        json -> Json.MAPPER.convertValue(json, Topology.class));
+  }
+
+  private static <T> Optional<T> fetchJson(
+      ClusterDirectory directory, NodeSpec node, String path, Function<JsonNode, T> converter) {
     try (ApiClient client =
         new ApiClient(
             OperatorConnections.createConfig(directory, List.of(node), Scope.MONITOR),
             REQUEST_TIMEOUT,
             Duration.ZERO)) {
-      return Optional.of(
-          Json.MAPPER.treeToValue(client.getJson(TopologyFeature.TOPOLOGY_PATH), Topology.class));
+      return Optional.of(converter.apply(client.getJson(path)));
     } catch (IOException e) {
       System.out.printf("%s does not answer: %s%n", node.name(), e.getMessage());
       return Optional.empty();

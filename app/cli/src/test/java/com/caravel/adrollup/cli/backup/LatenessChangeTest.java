@@ -13,6 +13,7 @@ import com.caravel.adrollup.server.node.Node;
 import com.caravel.adrollup.server.setup.ClusterInitializer;
 import com.caravel.adrollup.server.setup.DrillLayout;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,24 @@ class LatenessChangeTest {
           .isZero();
 
       assertPreviousValueClosesPeriods(cluster.directory.readTopology());
+    }
+  }
+
+  @Test
+  void takeoverWithASlowClockReopensNoPeriod() throws Exception {
+    Settings settings = new Settings(Map.of("backup_url", storage.toString()));
+    try (EmbeddedCluster cluster = new EmbeddedCluster(root, List.of("east"), settings)) {
+      BackupRequests.createBackup(cluster.directory, cluster.directory.readTopology().getShard(0));
+      cluster.stopNodes(cluster.directory.readTopology().getCentralNodes());
+      long stopTimeMs = System.currentTimeMillis();
+      var command = new TakeOverCommand(Clock.offset(Clock.systemUTC(), Duration.ofHours(-6)));
+
+      assertThat(cluster.executeCommand(command, "--yes", "--set=max_lateness=72h")).isZero();
+
+      assertThat(
+              LatenessSettings.getAcceptedLatenessMs(
+                  cluster.directory.readTopology().settings(), stopTimeMs))
+          .isEqualTo(Duration.ofDays(2).toMillis());
     }
   }
 

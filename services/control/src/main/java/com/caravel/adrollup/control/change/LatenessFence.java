@@ -1,9 +1,17 @@
 package com.caravel.adrollup.control.change;
 
 import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.control.TopologyRules;
+import com.caravel.adrollup.model.Build;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.LatenessSettings;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.Topology;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** Keeps a change of max_lateness from admitting events to a period that reports have closed. */
 public final class LatenessFence {
@@ -18,18 +26,67 @@ public final class LatenessFence {
     };
   }
 
+  /**
+   * Returns the time to record for a change: the latest of watermarkBoundsMs and wallTimesMs. The
+   * latest of three or more wall times is ignored, because one fast clock would delay a raise.
+   */
+  public static long computeChangeTimeMs(List<Long> wallTimesMs, List<Long> watermarkBoundsMs) {
+    List<Long> sortedTimesMs =
+        wallTimesMs.stream()
+            .filter(timeMs -> timeMs > 0)
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    return Stream.concat(
+            sortedTimesMs.stream().skip(sortedTimesMs.size() >= 3 ? 1 : 0),
+            watermarkBoundsMs.stream())
+        .reduce(0L, Math::max);
+  }
+
+  private static long computeChangeTimeMs(ClusterObservation observation) {
+    List<Long> wallTimesMs = new ArrayList<>(List.of(observation.wallTimeMs()));
+    List<Long> boundsMs = new ArrayList<>();
+    for (ClusterObservation.SiteNode node : observation.siteNodes().values()) {
+      wallTimesMs.add(node.wallTimeMs());
+      boundsMs.add(node.watermarkBoundMs());
+    }
+    observation
+        .replicas()
+        .values()
+        .forEach(replica -> boundsMs.addAll(replica.watermarksMs().values()));
+    return computeChangeTimeMs(wallTimesMs, boundsMs);
+  }
+
+  /** Returns whether changes raise the max_lateness of current. */
+  public static boolean isRaise(Settings current, Map<String, String> changes) {
+    return current.withAll(changes).getMillis(CommonSettings.MAX_LATENESS)
+        > current.getMillis(CommonSettings.MAX_LATENESS);
+  }
+
+  /** Throws a conflict if a site node in buildsByNode would apply a raise to closed periods. */
+  public static void checkRaiseSupported(Topology topology, Map<String, Build> buildsByNode) {
+    List<String> outdatedNodes =
+        topology.groups().stream()
+            .flatMap(group -> group.nodes().stream())
+            .filter(
+                name ->
+                    buildsByNode
+                        .getOrDefault(name, Build.CURRENT)
+                        .version()
+                        .matches("0\\.[12]\\..*"))
+            .toList();
+    if (!outdatedNodes.isEmpty()) {
+      throw TopologyRules.createConflict(
+          "Upgrade the nodes %s before you raise max_lateness: releases before 0.3.0 would accept live events of closed periods"
+              .formatted(outdatedNodes));
+    }
+  }
+
   private static Step recordPreviousValue(ClusterObservation observation, Step.Publish step) {
     Settings current = observation.topology().settings();
     Settings next = step.successor().settings();
-    Settings amended = LatenessSettings.recordChange(current, next, getLatestTimeMs(observation));
+    Settings amended =
+        LatenessSettings.recordChange(current, next, computeChangeTimeMs(observation));
     return new Step.Publish(observation.topology().withSettings(amended), step.description());
-  }
-
-  /** The observing node's clock may be slow. */
-  private static long getLatestTimeMs(ClusterObservation observation) {
-    return observation.replicas().values().stream()
-        .flatMap(replica -> replica.watermarksMs().values().stream())
-        .reduce(observation.wallTimeMs(), Math::max);
   }
 
   private static Step recordTimeOfLowering(ClusterObservation observation, Step.Done step) {
@@ -45,7 +102,9 @@ public final class LatenessFence {
               + " while every site is reachable");
     }
     // Watermarks come from the sites' clocks, which may be ahead of this one.
-    long loweredAtMs = getLatestTimeMs(observation) + CommonSettings.CLOCK_TOLERANCE.toMillis();
+    long loweredAtMs =
+        Math.max(observation.wallTimeMs(), computeChangeTimeMs(observation))
+            + CommonSettings.CLOCK_TOLERANCE.toMillis();
     return new Step.Publish(
         observation
             .topology()
