@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.FeatureLevel;
+import com.caravel.adrollup.model.settings.LatenessSettings;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -101,16 +103,18 @@ class CentralTimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A group without a stored bound cannot learn a watermark that the replicas discarded",
-      withExceptions = AssertionError.class)
   void groupThatStartsEmptyWhileAllClocksAreSlowChangesNoClosedPeriod() {
     ReplicationFixture fixture = createFixture(FeatureLevel.LATEST);
     long watermarkMs = fixture.getWatermarkMs("central-1");
     setClocksBack(fixture, fixture.siteNodes, 6);
     setClocksBack(fixture, fixture.centralNodes, 6);
-    fixture.siteNodes.forEach(
-        name -> fixture.simulation.getMachine(name).replaceDisk(new SimulatedDisk(1)));
+    Topology current = fixture.simulation.getTopology();
+    Topology next =
+        current.withSettings(
+            current
+                .settings()
+                .with(LatenessSettings.INITIAL_BOUND.key(), Long.toString(watermarkMs)));
+    fixture.siteNodes.forEach(name -> fixture.simulation.addMachine(name, next));
     fixture.siteNodes.forEach(fixture::startNode);
     fixture.simulation.runFor(10_000);
 

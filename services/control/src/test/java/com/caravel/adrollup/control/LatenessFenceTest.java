@@ -100,6 +100,22 @@ class LatenessFenceTest {
         .hasMessageContaining("Upgrade the nodes [east-1]");
   }
 
+  @Test
+  void additionUnderSlowClocksFirstRecordsTheBound() {
+    addSiteNodes(NOW_MS, NOW_MS + HOUR_MS);
+    Step addition = new Step.Publish(topology, "Adding a group");
+
+    topology =
+        ((Step.Publish) LatenessFence.amendAddition(createObservation(), addition)).successor();
+
+    assertThat(topology.settings().get(LatenessSettings.INITIAL_BOUND)).isEqualTo(NOW_MS + HOUR_MS);
+    assertThat(LatenessFence.amendAddition(createObservation(), addition)).isSameAs(addition);
+  }
+
+  private ClusterObservation createObservation() {
+    return new ClusterObservation(topology, NOW_MS, reachableNodes, replicas, Map.of(), Map.of());
+  }
+
   private void addSiteNodes(long wallTimeMs, long boundMs) {
     for (String name : topology.groups().getFirst().nodes()) {
       reachableNodes.put(
@@ -118,8 +134,7 @@ class LatenessFenceTest {
   }
 
   private void setMaxLateness(String value) {
-    var observation =
-        new ClusterObservation(topology, NOW_MS, reachableNodes, replicas, Map.of(), Map.of());
+    var observation = createObservation();
     Step step =
         new UpdateSettings(settings -> settings.with("max_lateness", value)).planStep(observation);
     if (LatenessFence.amendStep(observation, step) instanceof Step.Publish publish) {

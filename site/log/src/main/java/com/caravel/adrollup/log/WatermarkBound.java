@@ -64,7 +64,10 @@ final class WatermarkBound {
     this.client = client;
     this.peerNames = peerNames;
     this.storedBoundMs = storedBoundMs;
-    ownBoundMs = storedBoundMs;
+    long initialBoundMs = environment.settings().get(LatenessSettings.INITIAL_BOUND);
+    boolean isNewAndSlow =
+        storedBoundMs == 0 && initialBoundMs > environment.clock().getWallTimeMs();
+    ownBoundMs = isNewAndSlow ? initialBoundMs : storedBoundMs;
     writer = new StateFileWriter<>(environment, FILE);
   }
 
@@ -93,8 +96,8 @@ final class WatermarkBound {
   void raiseBound(long timeMs) {
     if (timeMs > ownBoundMs) {
       lastRaiseMonotonicMs = environment.clock().getMonotonicMs();
-      setOwnBound(timeMs);
     }
+    setOwnBound(Math.max(ownBoundMs, timeMs));
   }
 
   /** Returns whether {@link #correctBound} can lower the bound. */

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.cli.topology;
 
 import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.control.change.AddGroup;
 import com.caravel.adrollup.control.change.LatenessFence;
 import com.caravel.adrollup.control.change.RecoverGroup;
 import com.caravel.adrollup.control.change.RetireGroup;
@@ -183,6 +184,8 @@ public final class ChangeExecutor {
       step = AuditWait.amendRecoveryStep(client, observation, groupName, step);
     } else if (change instanceof UpdateSettings) {
       step = LatenessFence.amendStep(observation, step);
+    } else if (change instanceof AddGroup) {
+      step = LatenessFence.amendAddition(observation, step);
     }
     provisionNodes(observation, newNodes);
     switch (step) {

@@ -29,7 +29,14 @@ public final class LatenessSettings {
           "0s",
           "Lateness by which periods were closed at the last change of max_lateness. Set automatically.");
 
-  public static final List<Setting<?>> ALL = List.of(PREVIOUS, LOWERED_AT, CHANGED_AT, AT_CHANGE);
+  public static final Setting<Long> INITIAL_BOUND =
+      Setting.ofLong(
+          "max_lateness_initial_bound",
+          0,
+          "Watermark, in epoch milliseconds, that a new site node assumes if its clock is earlier. Set automatically.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(PREVIOUS, LOWERED_AT, CHANGED_AT, AT_CHANGE, INITIAL_BOUND);
 
   private LatenessSettings() {}
 

@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 
 /** Keeps a change of max_lateness from admitting events to a period that reports have closed. */
 public final class LatenessFence {
+  private static final long BOUND_TOLERANCE_MS = 60_000;
+
   private LatenessFence() {}
 
   /** Returns step of an {@link UpdateSettings}, amended to maintain {@link LatenessSettings}. */
@@ -54,6 +56,32 @@ public final class LatenessFence {
         .values()
         .forEach(replica -> boundsMs.addAll(replica.watermarksMs().values()));
     return computeChangeTimeMs(wallTimesMs, boundsMs);
+  }
+
+  /**
+   * Returns step of an {@link AddGroup}, or first a step that passes the sites' watermark bound to
+   * the new nodes. Central nodes with slow clocks have discarded the watermarks that would.
+   */
+  public static Step amendAddition(ClusterObservation observation, Step step) {
+    // A checkpoint raises the bounds of two nodes.
+    long boundMs =
+        observation.siteNodes().values().stream()
+            .map(ClusterObservation.SiteNode::watermarkBoundMs)
+            .sorted(Comparator.reverseOrder())
+            .skip(1)
+            .reduce(observation.wallTimeMs(), Math::max);
+    Settings settings = observation.topology().settings();
+    long recordedMs =
+        Math.max(observation.wallTimeMs(), settings.get(LatenessSettings.INITIAL_BOUND));
+    if (!(step instanceof Step.Publish) || Math.abs(boundMs - recordedMs) <= BOUND_TOLERANCE_MS) {
+      return step;
+    }
+    return new Step.Publish(
+        observation
+            .topology()
+            .withSettings(
+                settings.with(LatenessSettings.INITIAL_BOUND.key(), Long.toString(boundMs))),
+        "Recording the closed periods for the new nodes");
   }
 
   /** Returns whether changes raise the max_lateness of current. */
