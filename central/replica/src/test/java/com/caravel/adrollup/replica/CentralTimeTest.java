@@ -106,8 +106,6 @@ class CentralTimeTest {
   void groupThatStartsEmptyWhileAllClocksAreSlowChangesNoClosedPeriod() {
     ReplicationFixture fixture = createFixture(FeatureLevel.LATEST);
     long watermarkMs = fixture.getWatermarkMs("central-1");
-    setClocksBack(fixture, fixture.siteNodes, 6);
-    setClocksBack(fixture, fixture.centralNodes, 6);
     Topology current = fixture.simulation.getTopology();
     Topology next =
         current.withSettings(
@@ -115,6 +113,8 @@ class CentralTimeTest {
                 .settings()
                 .with(LatenessSettings.INITIAL_BOUND.key(), Long.toString(watermarkMs)));
     fixture.siteNodes.forEach(name -> fixture.simulation.addMachine(name, next));
+    setClocksBack(fixture, fixture.siteNodes, 6);
+    setClocksBack(fixture, fixture.centralNodes, 6);
     fixture.siteNodes.forEach(fixture::startNode);
     fixture.simulation.runFor(10_000);
 
