@@ -198,7 +198,7 @@ public record Completeness(
   private static Timestamp computeClosedBefore(Timestamp watermark, Settings settings) {
     return new Timestamp(
         watermark.epochMs()
-            - LatenessSettings.getMaxLatenessMs(settings, watermark.epochMs())
+            - LatenessSettings.getClosingLatenessMs(settings, watermark.epochMs())
             - 2 * CommonSettings.CLOCK_TOLERANCE.toMillis());
   }
 

@@ -91,6 +91,18 @@ class CompletenessTest {
   }
 
   @Test
+  void raisedMaxLatenessLeavesPeriodsClosed() {
+    Topology raised =
+        TOPOLOGY.withSettings(
+            LatenessSettings.recordChange(
+                Settings.DEFAULTS, Settings.DEFAULTS.with("max_lateness", "30d"), NOW_MS - 1_000));
+
+    assertThat(
+            Completeness.compute(raised, raised, List.of(FRESH, FRESH), NOW_MS, 1).closedBefore())
+        .isEqualTo(computeWithWestLag(1_000, 1).closedBefore());
+  }
+
+  @Test
   void requireClosedComparesTheEndOfTheRange() {
     Completeness completeness = computeWithWestLag(0, 1);
     long closedBeforeMs = Objects.requireNonNull(completeness.closedBefore()).epochMs();

@@ -49,6 +49,14 @@ public final class LatenessSettings {
         : Math.max(currentMs, settings.getMillis(PREVIOUS));
   }
 
+  /** Returns the lateness by which watermarkMs closes periods. A raise leaves them closed. */
+  public static long getClosingLatenessMs(Settings settings, long watermarkMs) {
+    long latenessMs = getMaxLatenessMs(settings, watermarkMs);
+    return watermarkMs < settings.get(CHANGED_AT)
+        ? latenessMs
+        : limitToOpenPeriods(settings, latenessMs, watermarkMs);
+  }
+
   /** Returns the max_lateness that sites apply at timeMs. A raised one reopens no period. */
   public static long getAcceptedLatenessMs(Settings settings, long timeMs) {
     return limitToOpenPeriods(settings, settings.getMillis(CommonSettings.MAX_LATENESS), timeMs);
