@@ -19,6 +19,7 @@ import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.transport.Empty;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -104,6 +105,16 @@ class CoordinatorTest {
     }
     simulation.runFor(3_000);
     cluster.getNode(preferredNode).delayThreads(1_000);
+
+    assertThat(runSmallQuery().completeness().status()).isEqualTo(Completeness.Status.COMPLETE);
+  }
+
+  @Test
+  void queryAvoidsAReplicaWithAFastClock() {
+    String fastNode = runSmallQuery().getNodeName();
+    simulation.getMachine(fastNode).setClockOffsetMs(60_000);
+    simulation.runFor(3_000);
+    cluster.getNode(fastNode).lagMsByGroup.putAll(Map.of("east", 60_000L, "west", 60_000L));
 
     assertThat(runSmallQuery().completeness().status()).isEqualTo(Completeness.Status.COMPLETE);
   }

@@ -47,6 +47,8 @@ final class NodeMonitor {
   private @Nullable Map<String, Long> watermarkMsByGroup;
   private final Map<Long, Integer> sessionCountByFlow = new HashMap<>();
   private long loadMs;
+  // The node's wall time minus the coordinator's monotonic time.
+  private @Nullable Long clockOffsetMs;
   private long probeSentMs = NEVER_MS;
   private long stateReceivedMs = NEVER_MS;
   private long responseReceivedMs = NEVER_MS;
@@ -142,6 +144,13 @@ final class NodeMonitor {
     return peer.isHealthyOrBrieflySilent() && computeLagMs(peer) > getMaxLagMs();
   }
 
+  /** Returns whether this node's wall clock is known to be over 5 s ahead of that of peer. */
+  boolean isClockAheadOf(NodeMonitor peer) {
+    return clockOffsetMs != null
+        && peer.clockOffsetMs != null
+        && CommonSettings.isInFuture(clockOffsetMs, peer.clockOffsetMs);
+  }
+
   private long getMaxLagMs() {
     return environment.settings().getMillis(CommonSettings.MAX_LAG);
   }
@@ -221,6 +230,7 @@ final class NodeMonitor {
     loadMs = response.loadMs();
     stateReceivedMs = environment.clock().getMonotonicMs();
     responseReceivedMs = stateReceivedMs;
+    clockOffsetMs = response.wallTimeMs() == 0 ? null : response.wallTimeMs() - stateReceivedMs;
     response.busyFlows().forEach(busyFlowListener::accept);
     // The cap keeps one long pause from hiding the next.
     smoothedRoundTripMs +=

@@ -35,11 +35,17 @@ final class ReplicaSelector {
   private static final double MAX_HEDGE_BURST = 10;
 
   private record Candidate(
-      NodeMonitor node, boolean preferred, boolean unhealthy, long lagMs, long extraLoadMs) {}
+      NodeMonitor node,
+      boolean preferred,
+      boolean unhealthy,
+      boolean clockFast,
+      long lagMs,
+      long extraLoadMs) {}
 
   private static final Comparator<Candidate> PREFERENCE_ORDER =
       Comparator.comparing(Candidate::preferred, Comparator.reverseOrder())
           .thenComparing(Candidate::unhealthy)
+          .thenComparing(Candidate::clockFast)
           .thenComparingLong(candidate -> Math.max(candidate.lagMs(), MAX_LAG_MS))
           .thenComparingLong(candidate -> Math.max(candidate.extraLoadMs(), MAX_EXTRA_LOAD_MS));
 
@@ -147,6 +153,7 @@ final class ReplicaSelector {
             .filter(
                 candidate ->
                     !candidate.unhealthy()
+                        && !candidate.clockFast()
                         && candidate.lagMs() <= MAX_LAG_MS
                         && candidate.extraLoadMs() <= MAX_STRIPE_EXTRA_LOAD_MS)
             .map(candidate -> candidate.node().getName())
@@ -185,6 +192,8 @@ final class ReplicaSelector {
               replica.isHealthyOrBrieflySilent()
                   && replicas.stream().noneMatch(replica::isSupersededBy),
               !replica.isHealthy(),
+              // A fast clock makes current watermarks look delayed.
+              replicas.stream().filter(replica::isClockAheadOf).count() >= 2,
               lagMs,
               replica.estimateLoadMs(advertiser) - minLoadMs));
     }

@@ -91,12 +91,14 @@ final class ShardProtocol {
    * @param loadMs the estimated delay that its present tasks add to a small query
    * @param activities one for each of the request's {@code sessionIds}
    * @param busyFlows the flow keys of the advertisers that have recently had concurrent sessions
+   * @param wallTimeMs 0 before release 0.3.0
    */
   record ProbeResponse(
       @Nullable Map<String, Long> watermarkMsByGroup,
       long loadMs,
       List<Activity> activities,
-      List<Long> busyFlows) {}
+      List<Long> busyFlows,
+      long wallTimeMs) {}
 
   /** What a node is doing for a session. */
   enum Activity {

@@ -227,9 +227,15 @@ final class ShardServer {
           snapshot.getWatermarksMs(),
           admission.estimateLoadMs() + diskDelayMs,
           activities,
-          busyFlows.listFlows());
+          busyFlows.listFlows(),
+          environment.clock().getWallTimeMs());
     } catch (ServiceException e) {
-      return new ProbeResponse(null, admission.estimateLoadMs(), activities, List.of());
+      return new ProbeResponse(
+          null,
+          admission.estimateLoadMs(),
+          activities,
+          List.of(),
+          environment.clock().getWallTimeMs());
     }
   }
 

@@ -1,0 +1,15 @@
+# One fast replica clock made answers partial
+
+**Found by** an independent test of the clock fixes, run by a model.
+
+**Symptom.** With one replica's clock 60 s fast, 30 of 30 reports through the other two nodes were `partial`.
+
+**Cause.** A watermark's age is measured by the later of the coordinator's and the replica's clock, and the selection of a replica ignored clocks.
+
+**Fix.** A probe's response has the node's wall time. A replica that is over 5 s ahead of both peers ranks after them, and gets no stripe.
+
+**Cost.** One field per probe. That replica's cache is unused meanwhile.
+
+**Limit.** Answers that the fast node coordinates, or that use it before the next probe or as a fallback, are still `partial`. Two clocks cannot show which is wrong, and trusting the earlier one would hide real delays.
+
+**Test.** `CoordinatorTest.queryAvoidsAReplicaWithAFastClock`.
