@@ -29,7 +29,14 @@ public final class LatenessSettings {
           "0s",
           "Lateness by which periods were closed at the last change of max_lateness. Set automatically.");
 
-  public static final List<Setting<?>> ALL = List.of(PREVIOUS, LOWERED_AT, CHANGED_AT, AT_CHANGE);
+  public static final Setting<Long> INITIAL_BOUND =
+      Setting.ofLong(
+          "max_lateness_initial_bound",
+          0,
+          "Watermark, in epoch milliseconds, that a new site node assumes if its clock is earlier. Set automatically.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(PREVIOUS, LOWERED_AT, CHANGED_AT, AT_CHANGE, INITIAL_BOUND);
 
   private LatenessSettings() {}
 
@@ -40,6 +47,14 @@ public final class LatenessSettings {
     return loweredAtMs > 0 && watermarkMs >= loweredAtMs
         ? currentMs
         : Math.max(currentMs, settings.getMillis(PREVIOUS));
+  }
+
+  /** Returns the lateness by which watermarkMs closes periods. A raise leaves them closed. */
+  public static long getClosingLatenessMs(Settings settings, long watermarkMs) {
+    long latenessMs = getMaxLatenessMs(settings, watermarkMs);
+    return watermarkMs < settings.get(CHANGED_AT)
+        ? latenessMs
+        : limitToOpenPeriods(settings, latenessMs, watermarkMs);
   }
 
   /** Returns the max_lateness that sites apply at timeMs. A raised one reopens no period. */
