@@ -112,6 +112,7 @@ class CentralTimeTest {
             current
                 .settings()
                 .with(LatenessSettings.INITIAL_BOUND.key(), Long.toString(watermarkMs)));
+    fixture.siteNodes.forEach(name -> fixture.simulation.getMachine(name).kill());
     fixture.siteNodes.forEach(name -> fixture.simulation.addMachine(name, next));
     setClocksBack(fixture, fixture.siteNodes, 6);
     setClocksBack(fixture, fixture.centralNodes, 6);

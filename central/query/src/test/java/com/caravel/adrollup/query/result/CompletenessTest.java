@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CompletenessTest {
   private static final Topology TOPOLOGY =
@@ -92,14 +93,34 @@ class CompletenessTest {
 
   @Test
   void raisedMaxLatenessLeavesPeriodsClosed() {
-    Topology raised =
-        TOPOLOGY.withSettings(
-            LatenessSettings.recordChange(
-                Settings.DEFAULTS, Settings.DEFAULTS.with("max_lateness", "30d"), NOW_MS - 1_000));
+    Topology raised = raiseMaxLateness(NOW_MS - 1_000);
 
     assertThat(
             Completeness.compute(raised, raised, List.of(FRESH, FRESH), NOW_MS, 1).closedBefore())
         .isEqualTo(computeWithWestLag(1_000, 1).closedBefore());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A watermark from before a raise uses the raised max_lateness",
+      withExceptions = AssertionError.class)
+  void raisedMaxLatenessLeavesPeriodsOfEarlierWatermarksClosed() {
+    Topology raised = raiseMaxLateness(NOW_MS + 1_000);
+
+    assertThat(
+            Completeness.compute(raised, raised, List.of(FRESH, FRESH), NOW_MS, 1).closedBefore())
+        .isEqualTo(computeWithWestLag(0, 1).closedBefore());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A fast coordinator has the inputs of a correct one with slow, delayed replicas",
+      withExceptions = AssertionError.class)
+  void fastCoordinatorClockCausesNoPartialStatus() {
+    assertThat(
+            Completeness.compute(TOPOLOGY, TOPOLOGY, List.of(FRESH, FRESH), NOW_MS + 60_000, 1)
+                .status())
+        .isEqualTo(Completeness.Status.COMPLETE);
   }
 
   @Test
@@ -123,6 +144,12 @@ class CompletenessTest {
         .isEqualTo(Completeness.Status.PARTIAL);
     assertThat(Completeness.compute(eastOnly, TOPOLOGY, snapshots, NOW_MS, 1).status())
         .isEqualTo(Completeness.Status.PARTIAL);
+  }
+
+  private static Topology raiseMaxLateness(long timeMs) {
+    return TOPOLOGY.withSettings(
+        LatenessSettings.recordChange(
+            Settings.DEFAULTS, Settings.DEFAULTS.with("max_lateness", "30d"), timeMs));
   }
 
   private static Completeness computeWithWestLag(long lagMs, long toMs) {
