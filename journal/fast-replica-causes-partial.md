@@ -12,4 +12,4 @@
 
 **Limit.** Answers that the fast node coordinates, or that use it before the next probe or as a fallback, are still `partial`. Two clocks cannot show which is wrong, and trusting the earlier one would hide real delays.
 
-**Test.** `CoordinatorTest.queryAvoidsAReplicaWithAFastClock`.
+**Test.** `CoordinatorTest.queryAvoidsAReplicaWithAFastClock`. `CompletenessTest.fastCoordinatorClockCausesNoPartialStatus` is expected to fail. On real processes, 1 of 90 reports was still `partial`.

@@ -10,4 +10,4 @@
 
 **Limit.** An earlier watermark, as of a site that is cut off, still uses the raised value, because the settings record only the last change.
 
-**Test.** `CompletenessTest.raisedMaxLatenessLeavesPeriodsClosed`.
+**Test.** `CompletenessTest.raisedMaxLatenessLeavesPeriodsClosed`. Its variant for earlier watermarks is expected to fail.
