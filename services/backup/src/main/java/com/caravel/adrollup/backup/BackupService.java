@@ -471,7 +471,12 @@ public final class BackupService implements AutoCloseable {
               archiveUrl.equals(url) ? "" : archiveUrl,
               snapshot.getDescriptor().archiveIds());
       MountCheck.checkLocation(storage, documents);
-      repository.writeManifest(manifest);
+      try {
+        repository.writeManifest(manifest);
+      } catch (IOException | RuntimeException e) {
+        pruner.addUnconfirmedManifest(manifest);
+        throw e;
+      }
       // This records the first backup at a location.
       MountCheck.checkLocation(storage, documents);
       newest = manifest;

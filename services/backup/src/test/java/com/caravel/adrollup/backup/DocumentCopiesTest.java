@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How verification and restore treat the copies of a lineage that has no backup of its own. */
 class DocumentCopiesTest {
@@ -120,6 +121,55 @@ class DocumentCopiesTest {
     new BackupPruner().deleteExpiredBackups(repository, id.shard(), id.getAuthor(), 1);
     assertThat(repository.listChunks(id.getAuthor()).keySet())
         .containsAll(first.listChunkDigests());
+  }
+
+  @Test
+  void prunerKeepsTheChunksOfAnUnconfirmedManifestUntilItExpires() throws IOException {
+    BackupManifest first = repository.readManifest(repository.listBackups().getFirst());
+    BackupPruner pruner = new BackupPruner();
+    pruner.addUnconfirmedManifest(copyManifest(first, 2, first.files()));
+
+    assertThat(pruneAfterEmptyBackup(pruner, first, 1))
+        .isNotEmpty()
+        .containsAll(first.listChunkDigests());
+    // The delayed request can overwrite the manifest of the next attempt, which has the same id.
+    assertThat(pruneAfterEmptyBackup(pruner, first, 2)).containsAll(first.listChunkDigests());
+    assertThat(pruneAfterEmptyBackup(pruner, first, 3)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A restarted node does not know the manifests that its previous process has sent",
+      withExceptions = AssertionError.class)
+  void manifestThatArrivesAfterARestartKeepsItsChunks() throws IOException {
+    BackupManifest first = repository.readManifest(repository.listBackups().getFirst());
+    BackupManifest delayed = copyManifest(first, 2, first.files());
+    new BackupPruner().addUnconfirmedManifest(delayed);
+
+    assertThat(pruneAfterEmptyBackup(new BackupPruner(), first, 1))
+        .containsAll(delayed.listChunkDigests());
+  }
+
+  /** Writes a manifest without files, retains only that one, and returns the remaining chunks. */
+  private List<String> pruneAfterEmptyBackup(
+      BackupPruner pruner, BackupManifest first, int sequenceOffset) throws IOException {
+    repository.writeManifest(copyManifest(first, sequenceOffset, List.of()));
+    pruner.deleteExpiredBackups(repository, first.id().shard(), first.id().getAuthor(), 1);
+    return List.copyOf(repository.listChunks(first.id().getAuthor()).keySet());
+  }
+
+  private static BackupManifest copyManifest(
+      BackupManifest source, int sequenceOffset, List<BackupManifest.StoredFile> files) {
+    BackupId id = source.id();
+    return new BackupManifest(
+        new BackupId(id.shard(), id.lineage(), id.sequence() + sequenceOffset, id.node()),
+        source.clusterId(),
+        source.range(),
+        0,
+        source.coverage(),
+        files,
+        "",
+        List.of());
   }
 
   /** Returns the kinds of the documents that a migration copies to an empty location. */

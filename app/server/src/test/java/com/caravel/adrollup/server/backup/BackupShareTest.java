@@ -82,6 +82,19 @@ class BackupShareTest {
   }
 
   @Test
+  void manifestThatArrivesAfterItsBackupHasFailedKeepsItsChunks() throws Exception {
+    List<BackupId> ids = createBackups(1);
+    storage.delayManifests();
+    assertThat(createBackup().requestError()).contains("QuotaExceeded");
+
+    storage.deliverManifests();
+
+    BackupId delayedId = repository.listBackups().getLast();
+    assertThat(delayedId).isNotIn(ids);
+    assertThat(RecoverySteps.verifyBackups(repository, List.of(delayedId))).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Before the first backup, a mount point without its share is a valid empty directory",
       withExceptions = AssertionError.class)
