@@ -12,6 +12,7 @@ import com.caravel.adrollup.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RangeMarkerTest {
   private static final Settings SETTINGS =
@@ -38,6 +39,21 @@ class RangeMarkerTest {
     assertThatThrownBy(() -> claimDirectory(4, ShardState.JOINING))
         .hasMessageContaining("cancelled split");
     claimDirectory(4, ShardState.ACTIVE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Without cancelled_shards, a cancelled child's data_dir of 0.2.0 equals a running one's",
+      withExceptions = AssertionError.class)
+  void directoryOfAnUnrecordedCancelledSplitIsRefused() throws IOException {
+    claimDirectory(2, ShardState.JOINING);
+    disk.delete("shard-id");
+    Shard child = new Shard(2, HashRange.FULL.split(2).getLast(), List.of(), ShardState.JOINING);
+    Settings settings = Settings.DEFAULTS.with(RetentionSettings.RAW_FLOOR.key(), "2026-03-02");
+
+    assertThatThrownBy(() -> RangeMarker.claimDirectory(disk, child, settings))
+        .hasMessageContaining("cancelled split");
   }
 
   private void claimDirectory(int shardId, ShardState state) throws IOException {

@@ -66,7 +66,7 @@ public final class TopologyCommand {
           @Nullable List<String> hosts)
       throws IOException, InterruptedException {
     ChangeExecutor executor = options.createExecutor();
-    Topology topology = executor.observeCluster().topology();
+    Topology topology = CancelledSplits.recordShardIds(executor);
     Shard parent = topology.findShard(shardId);
     List<NodeSpec> nodes =
         parent == null
