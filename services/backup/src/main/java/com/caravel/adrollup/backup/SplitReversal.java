@@ -1,5 +1,7 @@
 package com.caravel.adrollup.backup;
 
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.settings.SplitSettings;
@@ -21,9 +23,14 @@ public final class SplitReversal {
    *
    * @param former the last topology that had the shard
    * @param answeringNodes the running nodes, none of which may belong to a descendant
+   * @param storedAtSites the batches that the shard can still mirror
    */
   public static Topology reinstateShard(
-      ClusterStorage storage, Topology former, int shardId, Set<String> answeringNodes)
+      ClusterStorage storage,
+      Topology former,
+      int shardId,
+      Set<String> answeringNodes,
+      Coverage storedAtSites)
       throws IOException {
     Topology current = storage.topology();
     Shard parent = former.findShard(shardId);
@@ -53,8 +60,38 @@ public final class SplitReversal {
       // A later split must not reuse the id, and with it this shard's backups and reports.
       settings = RetentionSettings.addId(settings, SplitSettings.CANCELLED_SHARDS, shard.id());
     }
+    checkBatchesRecoverable(storage, parent, descendants, storedAtSites);
     parent.replicas().stream().map(former::getNode).forEach(builder::putNode);
     return builder.putShard(parent.withState(ShardState.ACTIVE)).setSettings(settings).build();
+  }
+
+  /** Nothing can restore the backup of a cancelled shard, so it must not be a batch's only copy. */
+  private static void checkBatchesRecoverable(
+      ClusterStorage storage, Shard parent, List<Shard> descendants, Coverage storedAtSites)
+      throws IOException {
+    Coverage required = Coverage.EMPTY;
+    for (Shard shard : descendants) {
+      required = required.union(readBackupCoverage(storage, shard));
+    }
+    Coverage missing =
+        required
+            .difference(readBackupCoverage(storage, parent))
+            .difference(storedAtSites)
+            .difference(storage.topology().getLostCoverage());
+    if (!missing.isEmpty()) {
+      throw new IOException(
+          "--undo-split=%d would lose %d batches of the groups %s, which are in its children's backups, but neither in its own nor on a site node that answers. Start the nodes of those groups; if they have deleted the batches, keep the children"
+              .formatted(
+                  parent.id(),
+                  missing.getBatchCount(),
+                  missing.getStreams().stream().map(StreamId::group).distinct().sorted().toList()));
+    }
+  }
+
+  private static Coverage readBackupCoverage(ClusterStorage storage, Shard shard)
+      throws IOException {
+    BackupManifest manifest = storage.openBackups().findNewestManifest(shard);
+    return manifest == null ? Coverage.EMPTY : manifest.coverage();
   }
 
   /** The sites may have deleted what the disks of an earlier or reclaimed parent lack. */

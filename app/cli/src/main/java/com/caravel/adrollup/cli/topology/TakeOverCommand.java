@@ -105,7 +105,8 @@ public final class TakeOverCommand implements Callable<Integer> {
                       .readFormerTopology(topology -> topology.findShard(shardId) != null)
                       .orElse(current),
                   shardId,
-                  answeringNodes));
+                  answeringNodes,
+                  SiteBatches.fetchStoredCoverage(directory)));
     }
     List<String> lostNodes = findLostNodes(storage, answeringNodes);
     Provisioner provisioner = Provisioner.create(directory, certificateDirectory);

@@ -9,6 +9,7 @@ import com.caravel.adrollup.cli.topology.ControlClient;
 import com.caravel.adrollup.cli.topology.TakeOverCommand;
 import com.caravel.adrollup.cli.topology.TopologyCommand;
 import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.settings.Settings;
@@ -19,6 +20,7 @@ import com.caravel.adrollup.reconcile.ReconciliationStatus;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.backup.NodeRestore;
 import com.caravel.adrollup.server.config.NodeConfig;
+import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.transport.system.Poller;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +28,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,13 +100,7 @@ class UndoneTakeoverTest {
     takeOverByMistake();
     assertThat(cluster.executeCommand(new TakeOverCommand(), "--yes", "--undo-split=0"))
         .isNotZero();
-    List<NodeSpec> parentNodes = getCentralNodes();
-    cluster.startSplit();
-    // The last step of the split halts the parent's nodes.
-    parentNodes.forEach(cluster::expectHalt);
-    assertThat(cluster.executeCommand(new TopologyCommand(), "split-shard", "0", "--timeout=60s"))
-        .isZero();
-    cluster.stopNodes(parentNodes);
+    splitShard();
     cluster.appendClick("east-1", System.currentTimeMillis());
     assertThat(cluster.executeCommand(new TakeOverCommand(), "--yes", "--undo-split=0"))
         .isNotZero();
@@ -113,6 +111,72 @@ class UndoneTakeoverTest {
     assertThat(topology.shards()).extracting(Shard::id).containsExactly(0);
     assertThat(topology.getNextShardId()).isEqualTo(3);
     waitForEventCount(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void splitIsUndoneOnlyWhileTheSitesStoreTheLaterBatches(boolean deleted) throws Exception {
+    takeOverByMistake();
+    if (deleted) {
+      assertThat(
+              cluster.executeCommand(
+                  new TopologyCommand(), "set", "log_retention=2s", "log_segment_size=4KiB"))
+          .isZero();
+    }
+    splitShard();
+    for (int index = 0; index < 100; index++) {
+      cluster.appendClick("east-1", System.currentTimeMillis());
+    }
+    Topology topology = cluster.directory.readTopology();
+    Coverage appended =
+        Coverage.of(cluster.getContext("east-1").getComponent(SiteLog.class).getStream(), 0, 100);
+    for (NodeSpec node : getCentralNodes()) {
+      Replica replica = cluster.getContext(node.name()).getComponent(Replica.class);
+      POLLER.waitUntil(
+          "the replica has every batch",
+          () -> replica.getStore().getCoverage().containsAll(appended));
+    }
+    for (Shard shard : topology.shards()) {
+      BackupRequests.createBackup(cluster.directory, shard);
+    }
+    if (deleted) {
+      waitUntilFirstBatchDeleted();
+    }
+    cluster.stopNodes(getCentralNodes());
+
+    assertThat(cluster.executeCommand(new TakeOverCommand(), "--yes", "--undo-split=0"))
+        .isEqualTo(deleted ? 1 : 0);
+
+    assertThat(cluster.directory.readTopology().shards())
+        .extracting(Shard::id)
+        .isEqualTo(deleted ? List.of(1, 2) : List.of(0));
+  }
+
+  private void waitUntilFirstBatchDeleted() throws Exception {
+    var stream = cluster.getContext("east-1").getComponent(SiteLog.class).getStream();
+    for (String nodeName : List.of("east-1", "east-2", "east-3")) {
+      NodeContext node = cluster.getContext(nodeName);
+      SiteLog log = node.getComponent(SiteLog.class);
+      POLLER.waitUntil(
+          "the site node has deleted the first batch",
+          () ->
+              !CompletableFuture.supplyAsync(
+                      () -> Objects.requireNonNull(log.getInventory()),
+                      node.getEnvironment().loop())
+                  .join()
+                  .stored()
+                  .contains(stream, 0));
+    }
+  }
+
+  private void splitShard() throws Exception {
+    List<NodeSpec> parentNodes = getCentralNodes();
+    cluster.startSplit();
+    // The last step of the split halts the parent's nodes.
+    parentNodes.forEach(cluster::expectHalt);
+    assertThat(cluster.executeCommand(new TopologyCommand(), "split-shard", "0", "--timeout=60s"))
+        .isZero();
+    cluster.stopNodes(parentNodes);
   }
 
   private void takeOverByMistake() throws Exception {

@@ -1,8 +1,10 @@
 package com.caravel.adrollup.server.sitelog;
 
+import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogSettings;
 import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.log.SiteLogStatus;
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.settings.Units;
 import com.caravel.adrollup.model.topology.NodeRole;
@@ -21,13 +23,19 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs the replicated log on site nodes, and publishes its status. */
 public final class SiteLogFeature implements Feature {
   /** The name of the status section that holds a {@link SiteLogStatus}. */
   public static final String STATUS_SECTION = "log";
 
+  public static final String BATCHES_PATH = "/v1/log/batches";
+
   private static final Duration MAX_EXTENSION = Duration.ofDays(30);
+
+  /** The batches that a site node can serve; none while its log recovers its files. */
+  public record StoredBatches(Coverage coverage) {}
 
   record ExtensionRequest(String duration) {
     ExtensionRequest {
@@ -78,6 +86,26 @@ public final class SiteLogFeature implements Feature {
             "/v1/topology/installation",
             Scope.SITE,
             exchange -> installTopology(exchange, node.getEnvironment()));
+    node.getRouter()
+        .addRoute(
+            "GET",
+            BATCHES_PATH,
+            Scope.MONITOR,
+            exchange -> sendStoredBatches(exchange, log, node.getEnvironment()));
+  }
+
+  private static void sendStoredBatches(Exchange exchange, SiteLog log, NodeEnvironment environment)
+      throws IOException, InterruptedException {
+    exchange.checkQueryParameters();
+    Coverage stored =
+        exchange.awaitResult(
+            CompletableFuture.supplyAsync(
+                () ->
+                    Optional.ofNullable(log.getInventory())
+                        .map(Inventory::stored)
+                        .orElse(Coverage.EMPTY),
+                environment.loop()));
+    exchange.sendJson(200, new StoredBatches(stored));
   }
 
   private static Optional<String> findNotReadyReason(SiteLogStatus status) {

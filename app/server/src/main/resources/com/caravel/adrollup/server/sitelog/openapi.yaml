@@ -25,6 +25,22 @@ paths:
                 properties:
                   extended_until: {type: string, format: date-time}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/log/batches:
+    get:
+      operationId: listStoredBatches
+      summary: Lists the batches that this site node stores, including released ones.
+      security: [{token: [monitor]}]
+      responses:
+        "200":
+          description: The offset ranges of each stream; none while the log recovers its files.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [coverage]
+                properties:
+                  coverage: {type: object}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/topology/installation:
     post:
       operationId: installTopology
