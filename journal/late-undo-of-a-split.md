@@ -10,6 +10,6 @@
 
 **Cost.** Each group that has written since the parent's backup must answer, even a retired one.
 
-**Open.** The check and the new topology's arrival at a site are not atomic, so a batch can reach `log_retention` in between. A fix would suspend deletion before the check, and was not tried. This was found by reading, and has no test.
+**Open.** The check and the new topology's arrival at a site are not atomic, so a batch can reach `log_retention` in between. A fix would suspend deletion before the check, and was not tried. `UndoneTakeoverTest.splitIsNotUndoneIfASiteDeletesBatchesDuringTheCommand` is its expected failure.
 
 **Test.** `UndoneTakeoverTest.splitIsUndoneOnlyWhileTheSitesStoreTheLaterBatches`.

@@ -9,6 +9,7 @@ import com.caravel.adrollup.cli.topology.ControlClient;
 import com.caravel.adrollup.cli.topology.TakeOverCommand;
 import com.caravel.adrollup.cli.topology.TopologyCommand;
 import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -21,8 +22,11 @@ import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.backup.NodeRestore;
 import com.caravel.adrollup.server.config.NodeConfig;
 import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.system.Poller;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,11 +37,14 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UndoneTakeoverTest {
+  private static final List<String> EAST_NODES = List.of("east-1", "east-2", "east-3");
   private static final Poller POLLER = new Poller(Duration.ofSeconds(60), Duration.ofMillis(50));
 
   @TempDir private Path root;
@@ -124,6 +131,60 @@ class UndoneTakeoverTest {
           .isZero();
     }
     splitShard();
+    appendAndBackUpBatches();
+    if (deleted) {
+      waitUntilFirstBatchDeleted();
+    }
+    cluster.stopNodes(getCentralNodes());
+
+    assertThat(cluster.executeCommand(new TakeOverCommand(), "--yes", "--undo-split=0"))
+        .isEqualTo(deleted ? 1 : 0);
+
+    assertThat(cluster.directory.readTopology().shards())
+        .extracting(Shard::id)
+        .isEqualTo(deleted ? List.of(1, 2) : List.of(0));
+  }
+
+  @Test
+  @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @ExpectedToFail(
+      value = "Sites can delete batches between the check and the publication of the topology",
+      withExceptions = AssertionError.class)
+  void splitIsNotUndoneIfASiteDeletesBatchesDuringTheCommand() throws Exception {
+    takeOverByMistake();
+    cluster.executeCommand(new TopologyCommand(), "set", "log_segment_size=4KiB");
+    splitShard();
+    appendAndBackUpBatches();
+    cluster.stopNodes(getCentralNodes());
+    Topology topology = cluster.directory.readTopology();
+    Topology shortRetention =
+        cluster.directory.signTopology(
+            topology.withSettings(topology.settings().with("log_retention", "2s")));
+    // A FIFO as the signing key blocks the command after its check.
+    Path keyFile = root.resolve("keys", "topology.jwk");
+    byte[] key = Files.readAllBytes(keyFile);
+    Files.delete(keyFile);
+    new ProcessBuilder("mkfifo", keyFile.toString()).start().waitFor();
+    CompletableFuture<Integer> exitCode =
+        CompletableFuture.supplyAsync(
+            () -> cluster.executeCommand(new TakeOverCommand(), "--yes", "--undo-split=0"),
+            Thread::startVirtualThread);
+
+    try (OutputStream output = Files.newOutputStream(keyFile)) {
+      for (String nodeName : EAST_NODES) {
+        NodeEnvironment environment = cluster.getContext(nodeName).getEnvironment();
+        Futures.await(
+            Futures.composeOn(
+                environment.loop(), () -> environment.topologyStore().install(shortRetention)));
+      }
+      waitUntilFirstBatchDeleted();
+      output.write(key);
+    }
+
+    assertThat(exitCode.get()).as("the exit code of take-over").isNotZero();
+  }
+
+  private void appendAndBackUpBatches() throws Exception {
     for (int index = 0; index < 100; index++) {
       cluster.appendClick("east-1", System.currentTimeMillis());
     }
@@ -139,33 +200,27 @@ class UndoneTakeoverTest {
     for (Shard shard : topology.shards()) {
       BackupRequests.createBackup(cluster.directory, shard);
     }
-    if (deleted) {
-      waitUntilFirstBatchDeleted();
+    for (String nodeName : EAST_NODES) {
+      POLLER.waitUntil(
+          "the batches are released",
+          () -> readInventory(nodeName).released().containsAll(appended));
     }
-    cluster.stopNodes(getCentralNodes());
+  }
 
-    assertThat(cluster.executeCommand(new TakeOverCommand(), "--yes", "--undo-split=0"))
-        .isEqualTo(deleted ? 1 : 0);
-
-    assertThat(cluster.directory.readTopology().shards())
-        .extracting(Shard::id)
-        .isEqualTo(deleted ? List.of(1, 2) : List.of(0));
+  private Inventory readInventory(String nodeName) {
+    NodeContext node = cluster.getContext(nodeName);
+    SiteLog log = node.getComponent(SiteLog.class);
+    return CompletableFuture.supplyAsync(
+            () -> Objects.requireNonNull(log.getInventory()), node.getEnvironment().loop())
+        .join();
   }
 
   private void waitUntilFirstBatchDeleted() throws Exception {
     var stream = cluster.getContext("east-1").getComponent(SiteLog.class).getStream();
-    for (String nodeName : List.of("east-1", "east-2", "east-3")) {
-      NodeContext node = cluster.getContext(nodeName);
-      SiteLog log = node.getComponent(SiteLog.class);
+    for (String nodeName : EAST_NODES) {
       POLLER.waitUntil(
           "the site node has deleted the first batch",
-          () ->
-              !CompletableFuture.supplyAsync(
-                      () -> Objects.requireNonNull(log.getInventory()),
-                      node.getEnvironment().loop())
-                  .join()
-                  .stored()
-                  .contains(stream, 0));
+          () -> !readInventory(nodeName).stored().contains(stream, 0));
     }
   }
 
