@@ -30,10 +30,14 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -130,10 +134,9 @@ class UndoneTakeoverTest {
                   new TopologyCommand(), "set", "log_retention=2s", "log_segment_size=4KiB"))
           .isZero();
     }
-    splitShard();
-    appendAndBackUpBatches();
+    splitAndBackUpBatches();
     if (deleted) {
-      waitUntilFirstBatchDeleted();
+      waitUntilLastBatchDeleted();
     }
     cluster.stopNodes(getCentralNodes());
 
@@ -153,8 +156,7 @@ class UndoneTakeoverTest {
   void splitIsNotUndoneIfASiteDeletesBatchesDuringTheCommand() throws Exception {
     takeOverByMistake();
     cluster.executeCommand(new TopologyCommand(), "set", "log_segment_size=4KiB");
-    splitShard();
-    appendAndBackUpBatches();
+    splitAndBackUpBatches();
     cluster.stopNodes(getCentralNodes());
     Topology topology = cluster.directory.readTopology();
     Topology shortRetention =
@@ -177,20 +179,30 @@ class UndoneTakeoverTest {
             Futures.composeOn(
                 environment.loop(), () -> environment.topologyStore().install(shortRetention)));
       }
-      waitUntilFirstBatchDeleted();
+      waitUntilLastBatchDeleted();
       output.write(key);
     }
 
     assertThat(exitCode.get()).as("the exit code of take-over").isNotZero();
   }
 
-  private void appendAndBackUpBatches() throws Exception {
-    for (int index = 0; index < 100; index++) {
-      cluster.appendClick("east-1", System.currentTimeMillis());
+  private void splitAndBackUpBatches() throws Exception {
+    // A backup report has only the streams that the site node stored at the previous report.
+    cluster.appendClick("east-1", System.currentTimeMillis());
+    splitShard();
+    Callable<Boolean> append =
+        () -> {
+          cluster.appendClick("east-1", System.currentTimeMillis());
+          return true;
+        };
+    try (var executor = Executors.newFixedThreadPool(20)) {
+      for (Future<Boolean> result : executor.invokeAll(Collections.nCopies(100, append))) {
+        result.get();
+      }
     }
     Topology topology = cluster.directory.readTopology();
     Coverage appended =
-        Coverage.of(cluster.getContext("east-1").getComponent(SiteLog.class).getStream(), 0, 100);
+        Coverage.of(cluster.getContext("east-1").getComponent(SiteLog.class).getStream(), 0, 101);
     for (NodeSpec node : getCentralNodes()) {
       Replica replica = cluster.getContext(node.name()).getComponent(Replica.class);
       POLLER.waitUntil(
@@ -215,12 +227,12 @@ class UndoneTakeoverTest {
         .join();
   }
 
-  private void waitUntilFirstBatchDeleted() throws Exception {
+  private void waitUntilLastBatchDeleted() throws Exception {
     var stream = cluster.getContext("east-1").getComponent(SiteLog.class).getStream();
     for (String nodeName : EAST_NODES) {
       POLLER.waitUntil(
-          "the site node has deleted the first batch",
-          () -> !readInventory(nodeName).stored().contains(stream, 0));
+          "the site node has deleted the last batch",
+          () -> !readInventory(nodeName).stored().contains(stream, 100));
     }
   }
 
