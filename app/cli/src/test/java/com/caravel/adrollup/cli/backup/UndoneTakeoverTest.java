@@ -180,6 +180,8 @@ class UndoneTakeoverTest {
                 environment.loop(), () -> environment.topologyStore().install(shortRetention)));
       }
       waitUntilLastBatchDeleted();
+      Files.delete(keyFile);
+      Files.write(keyFile, key);
       output.write(key);
     }
 
