@@ -83,12 +83,23 @@ public final class DocumentCopies {
     storage.checkOwnership();
     ObjectStorage objects = storage.openBackups().storage();
     Set<DocumentId> uploadedIds = new HashSet<>(listCopies(objects, storage.getLineage()).values());
+    List<DocumentId> storedIds = documents.listAllDocuments();
+    List<DocumentId> abandonedIds =
+        Ledger.selectAbandoned(storedIds.stream().filter(DocumentCopies::isLedgerEntry).toList());
     List<DocumentId> ids =
-        documents.listAllDocuments().stream()
-            .filter(id -> needsCopy(id) && !uploadedIds.contains(id))
+        storedIds.stream()
+            .filter(id -> needsCopy(id) && !uploadedIds.contains(id) && !abandonedIds.contains(id))
             .toList();
     transferInOrder(
         pool, ids, id -> uploadNewestRevision(objects, storage.getLineage(), documents, id, token));
+    // After a rollback, release 0.2.0 would read an abandoned entry as part of the ledger.
+    for (DocumentId id : abandonedIds) {
+      DocumentId displacedId = Ledger.createDisplacedId(id);
+      byte[] content = uploadedIds.contains(displacedId) ? null : documents.readLocalContent(id);
+      if (content != null) {
+        objects.putObject(getKey(storage.getLineage(), displacedId, token), content);
+      }
+    }
     // A restore that follows a later takeover finds these objects.
     storage.checkOwnership();
   }

@@ -181,10 +181,15 @@ public final class Ledger {
     return new DocumentId(DISPLACED_KIND, name, 0, digest);
   }
 
+  /** Returns the suffix of revisions, which are in sequence order, that a later lineage lacked. */
+  public static List<DocumentId> selectAbandoned(List<DocumentId> revisions) {
+    return revisions.subList(dropAbandoned(revisions).size(), revisions.size());
+  }
+
   private static List<DocumentId> selectDisplaced(
       List<DocumentId> revisions, List<DocumentId> displacedCopies) {
     List<DocumentId> ids = new ArrayList<>(displacedCopies);
-    ids.addAll(revisions.subList(dropAbandoned(revisions).size(), revisions.size()));
+    ids.addAll(selectAbandoned(revisions));
     ids.sort(Comparator.comparing(DocumentId::name));
     return ids;
   }

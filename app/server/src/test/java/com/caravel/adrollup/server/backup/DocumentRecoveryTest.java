@@ -15,6 +15,7 @@ import com.caravel.adrollup.backup.BackupRepository;
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.auth.Scope;
@@ -30,6 +31,7 @@ import java.time.LocalDate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements, catalog uploads and open voids that are newer than a backup or a node's disk. */
 class DocumentRecoveryTest {
@@ -271,6 +274,52 @@ class DocumentRecoveryTest {
     assertThat(createBackup(cluster, "central-1").requestError()).isNull();
     BackupRepository repository = BackupRepository.open(storage.toString());
     assertThat(verifyBackups(repository, repository.listBackups())).isEmpty();
+  }
+
+  @Test
+  void abandonedLedgerEntryIsCopiedOnlyAsDisplaced() throws Exception {
+    storeRepeatedEntries();
+
+    abandonThirdEntry();
+
+    assertThat(listCopies("ledger.0000000003")).isEmpty();
+    assertThat(listCopies("displaced-ledger.0000000003")).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A copy that precedes the takeover remains, and release 0.2.0 reads it",
+      withExceptions = AssertionError.class)
+  void earlierCopyOfAnAbandonedLedgerEntryIsDeleted() throws Exception {
+    storeRepeatedEntries();
+    fetchJson("/v1/catalog", createCatalog("Old"));
+
+    abandonThirdEntry();
+
+    assertThat(listCopies("ledger.0000000003")).isEmpty();
+  }
+
+  /** Stores a statement, and repeats its entry as two purges would. */
+  private void storeRepeatedEntries() throws Exception {
+    fetchJson(STATEMENTS, MARCH);
+    assertThat(createBackup(cluster, "central-1").requestError()).isNull();
+    repeatFirstEntry("0000000002", 1);
+    repeatFirstEntry("0000000003", 1);
+  }
+
+  /** Stores the second entry under a later lineage, as an undone takeover would, and backs up. */
+  private void abandonThirdEntry() throws Exception {
+    repeatFirstEntry("0000000002", LineageSettings.VERSIONS_PER_LINEAGE);
+    assertThat(createBackup(cluster, "central-1").requestError()).isNull();
+  }
+
+  private void repeatFirstEntry(String name, long version) throws Exception {
+    getDocuments()
+        .putDocument(
+            "ledger",
+            name,
+            version,
+            Objects.requireNonNull(getDocuments().getDocument("ledger", "0000000001")));
   }
 
   @Test
