@@ -2,8 +2,10 @@ package com.caravel.adrollup.replica;
 
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -226,9 +228,30 @@ final class AntiEntropy {
    */
   private Running createRowCopy(
       PeerMonitor source, Purpose purpose, BooleanSupplier isUnnecessary) {
-    return source.isSameShard() || method == Method.ROWS_ONLY
+    boolean copiesRows =
+        source.isSameShard() ? !mayHaveExpiredLostBatches(source) : method == Method.ROWS_ONLY;
+    return copiesRows
         ? new Running(new RowRepair(context, source, isUnnecessary), purpose)
         : createStoreCopy(source);
+  }
+
+  /**
+   * Returns whether source may hold, only as rollups, declared-lost batches that this replica
+   * lacks. Returns false if source may never contain this replica's coverage, as a file copy
+   * requires.
+   */
+  private boolean mayHaveExpiredLostBatches(PeerMonitor source) {
+    Topology topology = context.environment().topology();
+    Coverage lost = topology.getLostCoverage();
+    Coverage localRecovered = context.getRecoveredCoverage();
+    Coverage sourceRecovered = source.getCoverage().intersection(lost);
+    return topology.settings().get(RetentionSettings.RAW_FLOOR) != RetentionSettings.NO_FLOOR
+        && !localRecovered.containsAll(sourceRecovered)
+        && sourceRecovered.containsAll(localRecovered)
+        && source
+            .getCoverage()
+            .union(lost)
+            .containsAll(ReplicaContext.getRetentionBarrier(topology));
   }
 
   /** Returns the batches that peers hold and mirrors are failing to supply. */

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.replica;
 
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.store.ExpiredDays;
@@ -77,6 +78,8 @@ final class ExpiredDayDigestCache {
   }
 
   private ExpiredDayDigests listDigests(ExpiredDayDigests.Request request) {
+    // In this order, days contains every batch of recoveredCoverage.
+    Coverage recoveredCoverage = context.getRecoveredCoverage();
     List<ExpiredDays.Day> days = context.store().getExpiredDays().listDays(request.range());
     Set<Long> excluded = getExcludedAdvertisers();
     Map<Long, Long> digestsByDay = new TreeMap<>();
@@ -97,6 +100,7 @@ final class ExpiredDayDigestCache {
             : new TimeRange(
                 days.getFirst().startMs(), Grain.DAY.getCellEnd(days.getLast().startMs())),
         excluded,
+        recoveredCoverage,
         digestsByDay,
         unknownDays,
         complete);

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.replica;
 
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.store.ExpiredDays;
 import com.caravel.adrollup.transport.Access;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The digests of one replica's expired days in range.
  *
  * @param excludedAdvertisers the purged advertisers, which the digests omit
+ * @param recoveredCoverage the declared-lost batches that the replica has folded
  * @param digestsByDay has no entry for a day without files
  * @param unknownDays the days that are not comparable, or whose digest is not computed yet
  * @param complete false if another request would compute more digests
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record ExpiredDayDigests(
     TimeRange range,
     Set<Long> excludedAdvertisers,
+    Coverage recoveredCoverage,
     Map<Long, Long> digestsByDay,
     Set<Long> unknownDays,
     boolean complete) {

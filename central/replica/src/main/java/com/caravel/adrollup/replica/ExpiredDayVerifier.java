@@ -1,5 +1,6 @@
 package com.caravel.adrollup.replica;
 
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.store.ExpiredDays;
@@ -76,8 +77,13 @@ public final class ExpiredDayVerifier {
   public synchronized Result compareDays(TimeRange range, List<ExpiredDayDigests> peerDigests) {
     Result result = new Result(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     Set<Long> excluded = cache.getExcludedAdvertisers();
+    // The barrier omits declared-lost batches, so a peer can expire a day before it has them.
+    Coverage recoveredCoverage = context.getRecoveredCoverage();
     List<ExpiredDayDigests> comparablePeers =
-        peerDigests.stream().filter(peer -> peer.excludedAdvertisers().equals(excluded)).toList();
+        peerDigests.stream()
+            .filter(peer -> peer.excludedAdvertisers().equals(excluded))
+            .filter(peer -> peer.recoveredCoverage().containsAll(recoveredCoverage))
+            .toList();
     for (ExpiredDays.Day day : listDays(range)) {
       long startMs = day.startMs();
       Long localDigest = cache.findDigest(day, excluded);

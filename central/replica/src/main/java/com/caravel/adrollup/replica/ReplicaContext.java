@@ -67,6 +67,11 @@ record ReplicaContext(
     return store.getCoverage().union(environment.topology().getLostCoverage());
   }
 
+  /** Returns the batches that were declared lost, but that the store has folded. */
+  Coverage getRecoveredCoverage() {
+    return store.getCoverage().intersection(environment.topology().getLostCoverage());
+  }
+
   /** Returns whether the store has folded every event before the topology's retention floors. */
   boolean holdsRetentionBarrier() {
     return getSettledCoverage().containsAll(getRetentionBarrier(environment.topology()));

@@ -4,16 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventBuilder;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.DataLoss;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.model.topology.TopologyBuilder;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.ExpiredDays;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -106,6 +114,85 @@ class ExpiredDayVerifierTest {
     expireDay();
 
     assertVerified();
+  }
+
+  @Test
+  void expiredBatchThatWasDeclaredLostSpreadsFromOneReplica() {
+    foldLostBatches(1);
+
+    assertThat(Stream.of(0, 1, 2).map(this::countImpressions)).containsOnly(1L);
+    assertVerified();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The rollups of different declared-lost batches cannot be merged",
+      withExceptions = AssertionError.class)
+  void expiredBatchesThatWereDeclaredLostSpreadFromTwoReplicas() {
+    foldLostBatches(2);
+
+    assertThat(Stream.of(0, 1, 2).map(this::countImpressions)).containsOnly(2L);
+  }
+
+  /** Gives each of the first replicaCount replicas its own declared-lost batch, and expires it. */
+  private void foldLostBatches(int replicaCount) {
+    NodeEnvironment environment = fixture.getEnvironment(fixture.getCandidate(0));
+    String site = ReplicationFixture.SITE;
+    StreamId stream = new StreamId(site, "east-1", 0);
+    DataLoss loss =
+        new DataLoss(
+            site,
+            site,
+            Coverage.of(stream, 0, replicaCount),
+            false,
+            null,
+            simulation.getTimeMs(),
+            "lost by another shard",
+            null);
+    Topology topology = new TopologyBuilder(environment.topology()).addDataLoss(loss).build();
+    simulation.await(environment.topologyStore().install(topology));
+    simulation.runFor(10_000);
+    setReplicasPartitioned(true);
+    for (int index = 0; index < replicaCount; index++) {
+      simulation.await(
+          getReplica(index)
+              .getStore()
+              .fold(
+                  List.of(EventBatch.of(List.of(createEvent(index).build()))),
+                  Coverage.of(stream, index, index + 1L),
+                  Map.of()));
+    }
+    Settings settings =
+        topology
+            .settings()
+            .with(
+                RetentionSettings.RAW_FLOOR.key(),
+                LocalDate.ofEpochDay(FLOOR_MS / DAY_MS).toString());
+    for (String nodeName : fixture.centralNodes) {
+      simulation.await(
+          fixture
+              .getEnvironment(nodeName)
+              .topologyStore()
+              .install(topology.withSettings(settings)));
+    }
+    simulation.runFor(20_000);
+    setReplicasPartitioned(false);
+    simulation.runFor(120_000);
+  }
+
+  private void setReplicasPartitioned(boolean partitioned) {
+    List<String> nodes = fixture.centralNodes;
+    for (int index = 1; index < nodes.size(); index++) {
+      simulation
+          .getNetwork()
+          .setPartitioned(nodes.subList(0, index), nodes.subList(index, nodes.size()), partitioned);
+    }
+  }
+
+  private long countImpressions(int replicaIndex) {
+    try (StoreSnapshot snapshot = getReplica(replicaIndex).pinSnapshot()) {
+      return RetentionEnforcerTest.sumImpressions(snapshot, FLOOR_MS);
+    }
   }
 
   static Stream<Arguments> listDifferentEvents() {

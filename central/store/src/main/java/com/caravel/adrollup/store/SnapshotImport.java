@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store;
 
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,12 @@ public interface SnapshotImport extends FileReceiver {
     /** Nothing has changed, because the source lacks batches or files, or has another retention. */
     REJECTED
   }
+
+  /**
+   * Sets the batches that were declared lost, before {@link #selectSnapshot}. A store raises its
+   * floor without them, so it replaces its expired days if the source has one that it lacks.
+   */
+  void setLostCoverage(Coverage lostCoverage);
 
   /**
    * Plans the import of descriptor, and returns its incomplete files in the best order to copy. A

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.lifecycle;
 
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.ImportScope;
 import com.caravel.adrollup.store.Retention;
@@ -44,6 +45,7 @@ final class StoreImport implements SnapshotImport {
   private final ImportScope scope;
   private final StagedFiles staged;
   private Request request = Request.NONE;
+  private Coverage lostCoverage = Coverage.EMPTY;
   private Map<Long, RowDigest> sourceDigests = Map.of();
 
   StoreImport(StoreState state, Importer importer, ImportScope scope) {
@@ -51,6 +53,11 @@ final class StoreImport implements SnapshotImport {
     this.importer = importer;
     this.scope = scope;
     staged = new StagedFiles(state.getDirectory());
+  }
+
+  @Override
+  public void setLostCoverage(Coverage lostCoverage) {
+    this.lostCoverage = lostCoverage;
   }
 
   @Override
@@ -164,7 +171,7 @@ final class StoreImport implements SnapshotImport {
             scope.inheritance() == null ? null : InheritedDays.read(state.getDirectory().getDisk());
         Retention retention = planner.local().progress().retention();
         yield planner.planStore(
-            planner.findDifferingDays(source, descriptor.digestsByDay(), inherited),
+            planner.findDifferingDays(source, descriptor.digestsByDay(), inherited, lostCoverage),
             source,
             scope.inheritance(),
             allowsOwnStep.and(day -> retention.dropsAllOf(source.progress().retention(), day)));

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.transfer;
 
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.ImportScope.Inheritance;
 import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
@@ -78,11 +79,20 @@ public record ImportPlanner(
 
   /** Returns the days in which the store may differ from its part of source. */
   public Set<Long> findDifferingDays(
-      Manifest source, Map<Long, RowDigest> sourceDigests, @Nullable InheritedDays inherited) {
+      Manifest source,
+      Map<Long, RowDigest> sourceDigests,
+      @Nullable InheritedDays inherited,
+      Coverage lostCoverage) {
     Set<Long> days = new TreeSet<>(source.listDays());
     days.addAll(local.listDays());
-    // A store raises its floor only once it has every earlier event.
-    long finalEndMs = Math.min(getRawFloorMs(local), getRawFloorMs(source));
+    // A store raises its floor only once it has every earlier event outside lostCoverage.
+    long finalEndMs =
+        local
+                .progress()
+                .coverage()
+                .containsAll(source.progress().coverage().intersection(lostCoverage))
+            ? Math.min(getRawFloorMs(local), getRawFloorMs(source))
+            : Long.MIN_VALUE;
     days.removeIf(
         day -> {
           RowDigest sourceDigest = sourceDigests.get(day);
