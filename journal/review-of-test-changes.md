@@ -67,7 +67,7 @@ Another independent review, run by a model, covered commits 5b303a04 to c25faaa3
 | `SimulatedNetwork` | Right. A name that is added again can have a lower generation, so the topology version decides the route. No fault is removed. |
 | `ClosedPeriodTest`, `AccessControlTest` and the rest | As strict or stricter. Sites may call one more endpoint, which the manual lists. |
 
-**One promise became weaker.** `CentralTimeTest.slowClocksOnAllNodesChangeNoClosedPeriod` passes on 5b303a04, and is expected to fail on c25faaa3. Slow clocks are a tolerated fault.
+**One promise became weaker, and is [restored](all-clocks-set-back.md) for errors up to `max_lateness`.** `CentralTimeTest.slowClocksOnAllNodesChangeNoClosedPeriod` passes on 5b303a04, and is expected to fail on c25faaa3. Slow clocks are a tolerated fault.
 The change that broke it admits late events after all clocks were fast, which is not one. **Shard restart** had lost its promise for the first two replicas, and has it again.
 
 | Claim that no fix exists | Verdict |
@@ -82,4 +82,4 @@ The change that broke it admits late events after all clocks were fast, which is
 ## Later changes
 
 An independent test, run by a model, read these. The history check's `BillingClient` is as strict. The click case of `RepeatGateTest` is an expected failure again, since its fix was undone.
-`FullDiskTest` has stricter assertions, but no longer has the workload of its former expected failure, which should be restored. Nobody has reviewed the [new expectation](replacement-in-a-stored-overlap.md) of `BillingModelTest`.
+`FullDiskTest` has stricter assertions, but no longer has the workload of its former expected failure, which should be restored. Nobody has reviewed the [new expectation](replacement-in-a-stored-overlap.md) of `BillingModelTest`. That workload is now a regular test, and the model's [new expectation](replacement-repeats-a-double-charge.md) has been reviewed.
