@@ -82,4 +82,4 @@ The change that broke it admits late events after all clocks were fast, which is
 ## Later changes
 
 An independent test, run by a model, read these. The history check's `BillingClient` is as strict. The click case of `RepeatGateTest` is an expected failure again, since its fix was undone.
-`FullDiskTest` has stricter assertions, but no longer has the workload of its former expected failure, which should be restored. Nobody has reviewed the [new expectation](replacement-in-a-stored-overlap.md) of `BillingModelTest`. That workload is now a regular test, and the model's [new expectation](replacement-repeats-a-double-charge.md) has been reviewed.
+`FullDiskTest.expiryOfOnlyRawRowsFreesAFullDisk` restores the workload of a former expected failure. The [new expectation](replacement-repeats-a-double-charge.md) of `BillingModelTest` has been reviewed: it keeps the final equality, but its two allowances reuse the product's rules.

@@ -10,6 +10,6 @@
 
 **Not chosen.** A limit per caller would refuse parallel exports on an idle node. Aborting a stalled download would not stop a slow one.
 
-**Cost.** Responses can take 9% of the heap instead of 6%. Below a heap of about 2 GB, Parquet row groups are smaller. Two callers together can still fill the memory. It is [now 12%](large-bodies-exclude-others.md).
+**Cost.** Responses could take 9% of the heap instead of 6%, and [now 12%](large-bodies-exclude-others.md). Below a heap of about 2 GB, Parquet row groups are smaller. Two callers together can still fill the memory.
 
 **Test.** `LargeResponseTest.callerThatFillsTheBudgetLeavesHalfOfItToOthers`.
