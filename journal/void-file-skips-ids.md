@@ -8,5 +8,6 @@
 
 **Fix.** A row above the header with an id is refused. The first fix required all its cells, and a second test found lists that it still skipped, and a quoted further header after a byte order mark that it read as a row. An id with a space there is still taken for a title, with a warning, because vendors put titles there and nothing else tells them apart.
 A valid row is a further header only if it names `event_id` and has a column name instead of its id.
+A third test found that Excel's `sep=;` line was refused, and that a section without `void` was skipped beside one with it. The line is a title again, and that mix is refused. `Generated,2027-01-05` stays refused, because it can be an id and a reason.
 
 **Test.** `VoidListTest.refusesAnIdAboveTheHeader` and `distinguishesIdsFromHeadersAndTitles`.

@@ -274,7 +274,11 @@ final class CsvEventReader {
     }
     int idIndex = Math.clamp(findIdIndex(Arrays.asList(columns)), 0, row.getCellCount() - 1);
     String id = row.getCell(idIndex).strip();
-    return !id.isEmpty() && !id.contains(" ");
+    return !id.isEmpty() && !id.contains(" ") && !id.startsWith("sep=");
+  }
+
+  private static boolean hasVoidColumn(List<InputColumn> columns) {
+    return columns.stream().anyMatch(column -> column.field() == EventField.VOID);
   }
 
   private static int findIdIndex(List<InputColumn> columns) {
@@ -317,6 +321,13 @@ final class CsvEventReader {
     List<InputColumn> newColumns = InputColumn.fromNames(cells, options);
     if (!isFurtherHeader(newColumns)) {
       return false;
+    }
+    if (sink.acceptsPartialRecords()
+        && hasVoidColumn(newColumns) != hasVoidColumn(Arrays.asList(columns))) {
+      throw ServiceException.invalidRequest(
+          "malformed_csv",
+          "The header on line %d adds or omits void; pass the concatenated files in separate commands"
+              .formatted(row.getLine()));
     }
     columns = newColumns.toArray(InputColumn[]::new);
     return true;

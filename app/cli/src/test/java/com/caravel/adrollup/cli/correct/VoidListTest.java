@@ -68,6 +68,18 @@ class VoidListTest {
     assertThat(list.getRetainedCount()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "event_id,void\na,true\nevent_id\nb",
+        "event_id,signal\na,bot\nevent_id,void\nb,true"
+      })
+  void refusesHeadersWithAndWithoutVoid(String text) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readIds(text))
+        .withMessageContaining("adds or omits void");
+  }
+
   @Test
   void refusesAJsonPartThatMayOmitNullMarks() throws IOException {
     writeFile("0.ndjson", JSON_START + "\"a\"}");
@@ -98,6 +110,7 @@ class VoidListTest {
         "event_id,signal,level\na,event_id,device\nb,event_id,device",
         "event_id,signal\na,bot\nsignal,event_id\nbot,b",
         "event_id,signal\na,bot\nevent_id\nb",
+        "sep=;\nevent_id;signal\na;bot\nb;bot",
         "Invalid traffic,\nevent_id,signal\na,bot\nevent_id,signal\nb,bot",
         "Report\nevent_id,event_time,type,advertiser\na,,,\nb,,,",
         "event_id,signal\na,bot\n\uFEFF\"signal\",\"event_id\"\nbot,b"
