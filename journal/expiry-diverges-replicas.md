@@ -21,3 +21,6 @@ or its response carries the floor to the writer, which then refuses the request.
 **Not covered.** Reports can differ by the events of such a refused request until the comparison. After a restart in between, that is the next reconciliation.
 
 **Test.** `RetentionBarrierTest`.
+
+**In the simulator.** Its writers ignore the fence, so they save expired events while a floor is published. Of 400 seeds with `--tiers`, 10 fail; the five whose messages were read fail because the comparison marks a day as damaged.
+All 400 pass if the writers refuse such events. The writers and the invariant are unchanged, and `TierRunTest.replicasNeedNoRepairAfterAnExpiryUnderWrites` is expected to fail until the divergence is prevented.
