@@ -6,6 +6,7 @@ import com.caravel.adrollup.backup.BackupId;
 import com.caravel.adrollup.backup.BackupRepository;
 import com.caravel.adrollup.backup.BackupStatus;
 import com.caravel.adrollup.backup.storage.ObjectStorages;
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.billing.BillingCluster;
@@ -92,6 +93,27 @@ class BackupShareTest {
     BackupId delayedId = repository.listBackups().getLast();
     assertThat(delayedId).isNotIn(ids);
     assertThat(RecoverySteps.verifyBackups(repository, List.of(delayedId))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The next backup reuses the id of a backup whose manifest write has failed",
+      withExceptions = AssertionError.class)
+  void manifestThatArrivesAfterTheNextBackupRemovesNoCoverage() throws Exception {
+    createBackups(1);
+    storage.delayManifests();
+    assertThat(createBackup().requestError()).contains("QuotaExceeded");
+    storage.stopDelayingManifests();
+    BackupStatus status = createBackup();
+    assertThat(status.requestError()).isNull();
+    Coverage confirmedCoverage =
+        repository.readManifest(Objects.requireNonNull(status.newestBackup())).coverage();
+
+    storage.deliverManifests();
+
+    assertThat(repository.readManifest(repository.listBackups().getLast()).coverage())
+        .as("coverage of the newest stored manifest")
+        .isEqualTo(confirmedCoverage);
   }
 
   @Test

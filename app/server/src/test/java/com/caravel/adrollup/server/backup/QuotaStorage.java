@@ -32,6 +32,11 @@ final class QuotaStorage implements ObjectStorage {
     delaysManifests = true;
   }
 
+  /** Lets later writes succeed. Delayed ones stay pending until {@link #deliverManifests}. */
+  synchronized void stopDelayingManifests() {
+    delaysManifests = false;
+  }
+
   synchronized void deliverManifests() throws IOException {
     for (Map.Entry<String, byte[]> manifest : delayedManifests.entrySet()) {
       delegate.putObject(manifest.getKey(), manifest.getValue());
