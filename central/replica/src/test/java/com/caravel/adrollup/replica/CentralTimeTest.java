@@ -122,6 +122,36 @@ class CentralTimeTest {
     assertOnlyOpenPeriodsAdmitted(fixture, watermarkMs);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A node lowers its watermark bound after the only peer that shared it loses its disk",
+      withExceptions = AssertionError.class)
+  void peerWithAnEmptyDiskLowersNoBoundWhileAllClocksAreSlow() {
+    ReplicationFixture fixture = createFixture(FeatureLevel.LATEST);
+    String intactNode = fixture.siteNodes.get(0);
+    String emptiedNode = fixture.siteNodes.get(1);
+    String laggingNode = fixture.siteNodes.get(2);
+    fixture.setPaused(laggingNode, true);
+    fixture.simulation.skipTime(6 * HOUR_MS);
+    fixture.awaitConvergence(60_000);
+    long watermarkMs = fixture.getWatermarkMs("central-1");
+
+    fixture.simulation.getMachine(emptiedNode).kill();
+    fixture.simulation.getMachine(emptiedNode).replaceDisk(new SimulatedDisk(1));
+    fixture.setPaused(intactNode, true);
+    setClocksBack(fixture, fixture.siteNodes, 6);
+    setClocksBack(fixture, fixture.centralNodes, 6);
+    fixture.simulation.runFor(3_000);
+    fixture.setPaused(laggingNode, false);
+    fixture.startNode(emptiedNode);
+    // A mirror reaches emptiedNode before intactNode can report its bound.
+    fixture.simulation.runFor(8_000);
+    fixture.setPaused(intactNode, false);
+    fixture.simulation.runFor(30_000);
+
+    assertOnlyOpenPeriodsAdmitted(fixture, watermarkMs);
+  }
+
   private static ReplicationFixture createFixture(int featureLevel) {
     return new ReplicationFixture(
         1, 1, Settings.DEFAULTS.with(FeatureLevel.SETTING.key(), Integer.toString(featureLevel)));
