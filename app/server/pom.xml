@@ -118,9 +118,6 @@
         <configuration>
           <!-- These tests mostly wait for their clusters' timers. -->
           <forkCount>2</forkCount>
-          <systemPropertyVariables>
-            <test.fork>0${surefire.forkNumber}</test.fork>
-          </systemPropertyVariables>
         </configuration>
       </plugin>
     </plugins>

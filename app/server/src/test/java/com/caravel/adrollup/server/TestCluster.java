@@ -18,6 +18,7 @@ import com.caravel.adrollup.server.setup.NodeOptions;
 import com.caravel.adrollup.transport.system.Poller;
 import java.io.IOException;
 import java.net.BindException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -43,6 +44,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TestCluster implements AutoCloseable {
   public static final long ADVERTISER = 7;
+
+  private static final List<DatagramSocket> PORT_RESERVATIONS = new CopyOnWriteArrayList<>();
 
   private final ClusterDirectory directory;
   private volatile @Nullable OpenApiContract contract;
@@ -174,19 +177,17 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /**
-   * Returns ports below the ephemeral range, so that no outgoing connection takes one meanwhile. Of
-   * two concurrent test processes, one gets the odd ports.
+   * Returns ports below the ephemeral range, so that no outgoing connection takes one meanwhile.
+   * The UDP port of the same number reserves each against later calls and other test processes.
    */
   public static Set<Integer> findFreePorts(int count) throws IOException {
     Set<Integer> ports = new LinkedHashSet<>();
     while (ports.size() < count) {
-      try (ServerSocket socket =
-          new ServerSocket(
-              2 * ThreadLocalRandom.current().nextInt(10_000, 16_000)
-                  + Integer.getInteger("test.fork", 0),
-              1,
-              InetAddress.getLoopbackAddress())) {
-        ports.add(socket.getLocalPort());
+      int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
+      try {
+        PORT_RESERVATIONS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+        ports.add(port);
       } catch (BindException e) {
         // The port is in use; the loop draws another.
       }
