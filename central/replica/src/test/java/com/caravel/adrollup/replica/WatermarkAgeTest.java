@@ -225,6 +225,22 @@ class WatermarkAgeTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Two slow clocks look like the correction of fast ones",
+      withExceptions = AssertionError.class)
+  void shardRebootAfterTwoSlowClocksKeepsTheWatermark() {
+    long watermarkMs = cutLinkAndReadWatermarkMs();
+    for (long offsetMs : List.of(-10_000L, 0L)) {
+      setClockOffsets(List.of("central-1", "central-2"), offsetMs);
+      simulation.runFor(4_000);
+    }
+
+    fixture.centralNodes.forEach(nodeName -> simulation.getMachine(nodeName).cutPower());
+
+    assertWatermarkAfterStart(watermarkMs);
+  }
+
+  @Test
   void replicaThatBootsWithASlowClockDiscardsNoWatermarkOfItsPeers() {
     long watermarkMs = cutLinkAndReadWatermarkMs();
     fixture.centralNodes.forEach(nodeName -> simulation.getMachine(nodeName).cutPower());

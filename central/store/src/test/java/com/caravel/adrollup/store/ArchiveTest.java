@@ -10,10 +10,12 @@ import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.MemoryStorage;
+import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.store.archive.ArchivedFile;
+import com.caravel.adrollup.transport.DiskReserve;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.ObjectStorage;
@@ -34,6 +36,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArchiveTest {
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
@@ -115,6 +118,27 @@ class ArchiveTest {
     foldEvents(List.of(createRecentEvent("later")));
     settleStore();
     assertThat(storage.getObjects()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An archived segment is rewritten on the local disk",
+      withExceptions = AssertionError.class)
+  void purgeOfArchivedDaysNeedsNoFreeSpace() {
+    startArchivedStore(1);
+    SimulatedDisk disk = fixture.getMachine().getDisk();
+    DiskReserve.fillReserve(disk);
+    disk.setTotalBytes(disk.getTotalBytes() - disk.getUsableBytes());
+
+    var _ =
+        fixture
+            .getStore()
+            .applyRetention(new Retention(Long.MIN_VALUE, Long.MIN_VALUE, Set.of(7L)));
+    fixture.getSimulation().runFor(2 * SETTLING_TIME_MS);
+
+    events.removeIf(event -> event.advertiser() == 7);
+    assertThat(fixture.getStore().getStatus().eventCount())
+        .isEqualTo(new StoreModel(events).countEvents());
   }
 
   @ParameterizedTest

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class CsvEventReader {
   private static final Pattern TOTAL_LABEL =
       Pattern.compile("(?i)\\s*(?:(?:grand |sub)?totals?|sum):?\\s*");
+  private static final Pattern ROW_COUNT = Pattern.compile("[\\d\\h.,]+");
   private static final String QUOTING_ADVICE =
       "state quoting as none (quotes are text), backslash (\\\" as Spark writes it),"
           + " dump (\\t and \\\\ as databases write them) or standard";
@@ -44,6 +45,9 @@ final class CsvEventReader {
   private final Supplier<String> rowText;
   private InputColumn[] columns;
   private boolean hasRecord;
+
+  /** The line that ends in a header with other columns, or 0 if a whole header has followed. */
+  private long joinedHeaderLine;
 
   private CsvEventReader(
       Reader text,
@@ -170,6 +174,12 @@ final class CsvEventReader {
       }
       event.reject(
           new Rejection("malformed_csv", "The row is above the header on line " + header.line()));
+    } else if (joinedHeaderLine > 0) {
+      event.reject(
+          new Rejection(
+              "malformed_csv",
+              "Line %d ends in a header; add the line break before it"
+                  .formatted(joinedHeaderLine)));
     } else if (lineBreakRejection != null) {
       event.reject(lineBreakRejection);
     } else if (row.getCellCount() < columns.length
@@ -182,6 +192,7 @@ final class CsvEventReader {
                   + row.getCellCount()
                   + " cells, but the header has "
                   + columns.length));
+      joinedHeaderLine = endsInOtherHeader() ? row.getLine() : 0;
     } else if (options.quoting() == Quoting.UNSPECIFIED && row.hasQuotedRows(delimiter)) {
       rejectQuoting("A quote opens a value that seems to hold the following rows");
     } else if (header.separator().length() > 1 && row.hasUnsplitQuote(delimiter)) {
@@ -189,6 +200,13 @@ final class CsvEventReader {
           new Rejection(
               "malformed_csv",
               "The header has a space after each delimiter, but a quoted value of this row has none before it"));
+    } else if (hasUnsplitSpaces()) {
+      // Removing the spaces would change the identity of an event that an earlier release loaded.
+      event.reject(
+          new Rejection(
+              "malformed_csv",
+              "This row and its header have a space after each delimiter, but the text's first"
+                  + " header or row has none. Remove the spaces, or quote the values to keep them"));
     } else if (columns[0].field() != null
         && !sink.acceptsPartialRecords()
         && row.startsWithByteOrderMark()) {
@@ -211,6 +229,38 @@ final class CsvEventReader {
     }
     hasRecord = true;
     event.finishRecord(row.getLine(), sink, rowText);
+  }
+
+  /** Concatenation joins a header to the last row of a file without a final line break. */
+  private boolean endsInOtherHeader() {
+    if (row.getCellCount() <= columns.length) {
+      return false;
+    }
+    List<InputColumn> extraColumns =
+        InputColumn.fromNames(row.getCells().subList(columns.length, row.getCellCount()), options);
+    boolean isSameHeader =
+        extraColumns.equals(Arrays.asList(columns).subList(1, columns.length))
+            && row.getCell(columns.length - 1).contains(columns[0].name());
+    return !isSameHeader
+        && extraColumns.stream()
+            .map(InputColumn::field)
+            .anyMatch(field -> field == EventField.EVENT_ID || field == EventField.EVENT_TIME);
+  }
+
+  private boolean hasUnsplitSpaces() {
+    boolean hasSpace = false;
+    for (int index = 1; index < columns.length; index++) {
+      if (!columns[index].name().startsWith(" ") || row.isQuoted(index)) {
+        return false;
+      }
+      String cell = row.getCell(index);
+      if (!cell.isEmpty() && !cell.startsWith(" ")) {
+        return false;
+      }
+      EventField field = columns[index].field();
+      hasSpace |= !cell.isBlank() && field != null && field.kind == EventField.Kind.STRING;
+    }
+    return hasSpace && header.separator().length() == 1;
   }
 
   /** A delimiter shows that any earlier cell is complete. */
@@ -260,7 +310,21 @@ final class CsvEventReader {
             .filter(index -> !row.isBlank(index, index + 1))
             .count();
     return valueCount < EventField.REQUIRED.size()
-        && !(sink.acceptsPartialRecords() && mayNameEvent(valueCount));
+        && !(sink.acceptsPartialRecords() ? mayNameEvent(valueCount) : isCompletedByDefaults());
+  }
+
+  private boolean isCompletedByDefaults() {
+    if (row.getCellCount() < columns.length) {
+      return false;
+    }
+    List<EventField> missingFields = new ArrayList<>(EventField.REQUIRED);
+    missingFields.removeAll(options.defaultValues().keySet());
+    for (int index = 0; index < columns.length; index++) {
+      if (!row.isBlank(index, index + 1)) {
+        missingFields.remove(columns[index].field());
+      }
+    }
+    return missingFields.isEmpty();
   }
 
   /** An id suffices in a partial record. A single value above whole identities is a title. */
@@ -312,6 +376,7 @@ final class CsvEventReader {
     }
     if (cells.size() == columns.length
         && cells.equals(Arrays.stream(columns).map(InputColumn::name).toList())) {
+      joinedHeaderLine = 0;
       return true;
     }
     if (cells.stream()
@@ -330,10 +395,11 @@ final class CsvEventReader {
               .formatted(row.getLine()));
     }
     columns = newColumns.toArray(InputColumn[]::new);
+    joinedHeaderLine = 0;
     return true;
   }
 
-  /** A total row starts with its label, and has neither a time nor a type. */
+  /** A total row starts with its label, and has no time, no type and no id that would suffice. */
   private boolean trySkipTotalRow() {
     int labelIndex = 0;
     while (row.isBlank(labelIndex, labelIndex + 1)) {
@@ -345,6 +411,20 @@ final class CsvEventReader {
                 .filter(index -> !row.isBlank(index, index + 1))
                 .mapToObj(index -> columns[index].field())
                 .noneMatch(field -> field == EventField.EVENT_TIME || field == EventField.TYPE);
+    int idIndex = findIdIndex(Arrays.asList(columns));
+    if (isTotal
+        && !event.isRejected()
+        && idIndex > labelIndex
+        && !row.isBlank(idIndex, idIndex + 1)
+        && (sink.acceptsPartialRecords() || isCompletedByDefaults())) {
+      if (ROW_COUNT.matcher(row.getCell(idIndex)).matches()) {
+        event.reject(
+            new Rejection(
+                "malformed_csv",
+                "The row could be a total or an event; remove the row or its first value"));
+      }
+      return false;
+    }
     if (isTotal) {
       warningHandler.accept("line " + row.getLine() + " is a total row, and is skipped");
     }

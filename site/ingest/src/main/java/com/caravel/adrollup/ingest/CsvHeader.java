@@ -49,9 +49,10 @@ record CsvHeader(String separator, int line, List<InputColumn> columns) {
                 && columns.stream().anyMatch(column -> column.field() == EventField.EVENT_ID))) {
           String spacedSeparator = delimiter + " ";
           boolean isSpaced =
-              Stream.of(text, findNonBlankLine(lines))
-                  .allMatch(
-                      row -> splitLine(row, spacedSeparator, options).size() == columns.size());
+              columns.size() > 1
+                  && Stream.of(text, findNonBlankLine(lines))
+                      .allMatch(
+                          row -> splitLine(row, spacedSeparator, options).size() == columns.size());
           return new CsvHeader(
               isSpaced ? spacedSeparator : String.valueOf(delimiter), line, columns);
         }

@@ -255,6 +255,47 @@ class CsvInputTest {
     assertThat(listErrors(result)).containsExactly("8 unknown_field");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"event_time,event_id,type,advertiser,os\n%s\n", "%s\n,,,,\n"})
+  void spaceAfterADelimiterNeverBecomesPartOfAnId(String layout) throws IOException {
+    IngestResult result =
+        parseBody(
+            "text/csv",
+            layout.formatted("event_time, event_id, type, advertiser, os")
+                + "1800000000000, a, click, 7,\n1800000000000,\" b\", click, 7,\n");
+    assertThat(listErrors(result)).containsExactly("3 malformed_csv");
+    assertThat(decodeEvents(result)).map(Event::eventId).containsExactly(" b");
+  }
+
+  @Test
+  void rejectsTheRowsBelowADifferentHeaderThatIsJoinedToARow() throws IOException {
+    String text =
+        """
+        event_id,event_time,type,advertiser,cost_micros
+        a,1800000000000,click,7,100event_id,event_time,type,advertiser,cost_micros
+        b,1800000000000,click,7,100
+        c,1800000000000,click,7,100event_id,event_time,type,advertiser,revenue_micros
+        d,1800000000000,click,7,9000
+        event_id,event_time,type,advertiser,cost_micros
+        e,1800000000000,click,7,100
+        """;
+    IngestResult result = parseBody("text/csv", text);
+    assertThat(decodeEvents(result)).map(Event::eventId).containsExactly("b", "e");
+    assertThat(listErrors(result))
+        .containsExactly("2 wrong_column_count", "4 wrong_column_count", "5 malformed_csv");
+  }
+
+  @Test
+  void rowThatDefaultsCompleteIsNoTitle() throws IOException {
+    FileResult result =
+        FileResult.readFile(
+            "Clicks,\na,1800000000000\nevent_id,event_time\nf,1800000000000\n".getBytes(UTF_8),
+            ReadOptions.DEFAULTS.withFields(
+                Map.of(), Map.of(EventField.TYPE, "click", EventField.ADVERTISER, "7")));
+    assertThat(result.getEvents()).map(Event::eventId).containsExactly("f");
+    assertThat(result.getErrors()).map(LineError::line).containsExactly(2L);
+  }
+
   @Test
   void strayQuotesNeverMergeRows() throws IOException {
     List<String> cells = List.of("\"Best of", "sidebar", "TV 55\"");

@@ -72,12 +72,20 @@ class VoidListTest {
   @ValueSource(
       strings = {
         "event_id,void\na,true\nevent_id\nb",
+        "event_id\na\nevent_id,void\na,false",
         "event_id,signal\na,bot\nevent_id,void\nb,true"
       })
   void refusesHeadersWithAndWithoutVoid(String text) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> readIds(text))
         .withMessageContaining("adds or omits void");
+  }
+
+  @Test
+  void refusesATotalLabelBeforeANumericId() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readIds("signal,event_id\nbot,7\nTotal,1"))
+        .withMessageContaining("a total or an event");
   }
 
   @Test
@@ -110,6 +118,7 @@ class VoidListTest {
         "event_id,signal,level\na,event_id,device\nb,event_id,device",
         "event_id,signal\na,bot\nsignal,event_id\nbot,b",
         "event_id,signal\na,bot\nevent_id\nb",
+        "signal,event_id\nTotal,a\nbot,b\nTotal,",
         "sep=;\nevent_id;signal\na;bot\nb;bot",
         "Invalid traffic,\nevent_id,signal\na,bot\nevent_id,signal\nb,bot",
         "Report\nevent_id,event_time,type,advertiser\na,,,\nb,,,",

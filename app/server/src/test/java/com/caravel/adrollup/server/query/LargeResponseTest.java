@@ -41,6 +41,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Responses with long keys or names, which must stay within the node's memory budget. */
 class LargeResponseTest {
@@ -169,6 +170,20 @@ class LargeResponseTest {
     first.close();
     second.close();
     assertThat(memory.createReservation(CALLER).tryGrow(8 << 20)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Half of the capacity counts against others for each caller",
+      withExceptions = AssertionError.class)
+  void twoCallersLeaveMemoryToAThird() {
+    ResponseMemory memory = new ResponseMemory(32 << 20);
+    for (Principal caller : List.of(CALLER, createPrincipal("other", Set.of(2L)))) {
+      var _ = memory.createReservation(caller).tryGrow(16 << 20);
+    }
+
+    assertThat(memory.createReservation(createPrincipal("third", Set.of(3L))).tryGrow(1 << 20))
+        .isTrue();
   }
 
   @Test
