@@ -12,7 +12,10 @@
 
 **Cost.** The store is copied even if those batches have no expired event. Until the copy ends, that replica's answers omit them.
 
-**Open.** If two replicas have expired different declared-lost batches, neither store contains the other, and rollups cannot be merged.
+**Open.** If two replicas have expired different declared-lost batches, neither store contains the other, and no exact merge exists.
+Let each batch have one click with the same time, dimensions and cost. The union is one click if the second is a retry of the first, and two otherwise.
+Rollups keep no event ids, so both cases give the same rollups and coverages. A sum could bill an event twice, and a maximum could omit one.
+The replicas therefore exchange only their raw rows, and every report and statement keeps listing both batches under `data_loss`.
 `ExpiredDayVerifierTest.expiredBatchesThatWereDeclaredLostSpreadFromTwoReplicas` is expected to fail.
 
 **Test.** `ExpiredDayVerifierTest.expiredBatchThatWasDeclaredLostSpreadsFromOneReplica`.

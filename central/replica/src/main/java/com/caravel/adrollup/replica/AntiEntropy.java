@@ -37,6 +37,9 @@ final class AntiEntropy {
   /** For this long, a replica that lacks nearly everything retries files before it accepts rows. */
   private static final long FILE_RETRY_TIMEOUT_MS = 45_000;
 
+  /** Limits how often a current replica stops folding so that a lagging source can catch up. */
+  private static final long FOLD_PAUSE_INTERVAL_MS = 5_000;
+
   /** Batches that peers hold and this replica has lacked, without progress, since sinceMs. */
   private record Deficit(long sinceMs, Coverage coverage) {}
 
@@ -96,6 +99,7 @@ final class AntiEntropy {
 
   private int failureCount;
   private long fileRetryDeadlineMs = Long.MAX_VALUE;
+  private long nextFoldPauseMs = Long.MIN_VALUE;
 
   private long completedRepairCount;
 
@@ -202,7 +206,10 @@ final class AntiEntropy {
         ownWatermarkMs > 0
             && lagMs
                 > settings.getMillis(CommonSettings.MAX_LATENESS) + Duration.ofDays(1).toMillis();
-    if ((mostlyMissing || missesWholeDays) && method != Method.ROWS_ONLY) {
+    // If source waits to copy this store, neither contains the other until this one has its rows.
+    if ((mostlyMissing || missesWholeDays)
+        && method != Method.ROWS_ONLY
+        && !mayHaveExpiredLostBatches(context.store().getCoverage(), source.getCoverage())) {
       return Optional.of(createStoreCopy(source));
     }
     return mostlyMissing || lagMs > settings.getMillis(ReplicaSettings.PEER_REPAIR_LAG)
@@ -229,29 +236,33 @@ final class AntiEntropy {
   private Running createRowCopy(
       PeerMonitor source, Purpose purpose, BooleanSupplier isUnnecessary) {
     boolean copiesRows =
-        source.isSameShard() ? !mayHaveExpiredLostBatches(source) : method == Method.ROWS_ONLY;
+        (source.isSameShard() || method == Method.ROWS_ONLY) && !requiresExpiredDays(source);
     return copiesRows
         ? new Running(new RowRepair(context, source, isUnnecessary), purpose)
         : createStoreCopy(source);
   }
 
   /**
-   * Returns whether source may hold, only as rollups, declared-lost batches that this replica
-   * lacks. Returns false if source may never contain this replica's coverage, as a file copy
+   * Returns whether to wait for the files of source, because its rows may omit expired events. A
+   * retiring parent folds nothing, so a rejected copy of its store would never succeed.
+   */
+  private boolean requiresExpiredDays(PeerMonitor source) {
+    return (source.isSameShard() || context.isJoining())
+        && mayHaveExpiredLostBatches(source.getCoverage(), context.store().getCoverage());
+  }
+
+  /**
+   * Returns whether a store with the coverage source may hold, only as rollups, declared-lost
+   * batches that target lacks. Returns false if source may never contain target, as a file copy
    * requires.
    */
-  private boolean mayHaveExpiredLostBatches(PeerMonitor source) {
+  private boolean mayHaveExpiredLostBatches(Coverage source, Coverage target) {
     Topology topology = context.environment().topology();
     Coverage lost = topology.getLostCoverage();
-    Coverage localRecovered = context.getRecoveredCoverage();
-    Coverage sourceRecovered = source.getCoverage().intersection(lost);
     return topology.settings().get(RetentionSettings.RAW_FLOOR) != RetentionSettings.NO_FLOOR
-        && !localRecovered.containsAll(sourceRecovered)
-        && sourceRecovered.containsAll(localRecovered)
-        && source
-            .getCoverage()
-            .union(lost)
-            .containsAll(ReplicaContext.getRetentionBarrier(topology));
+        && !target.containsAll(source.intersection(lost))
+        && source.containsAll(target.intersection(lost))
+        && source.union(lost).containsAll(ReplicaContext.getRetentionBarrier(topology));
   }
 
   /** Returns the batches that peers hold and mirrors are failing to supply. */
@@ -352,6 +363,13 @@ final class AntiEntropy {
         && running.purpose() == Purpose.WHOLE_STORE
         && method == Method.ANY) {
       method = Method.ROWS_ONLY;
+    }
+    if (result == Repair.Result.REJECTED
+        && running.purpose() == Purpose.WHOLE_STORE
+        && context.getNowMs() >= nextFoldPauseMs
+        && peers.stream().anyMatch(this::requiresExpiredDays)) {
+      state = new Retrying(context.getNowMs() + context.scaleTimeoutMs(RETRY_DELAY_MS));
+      nextFoldPauseMs = context.getNowMs() + context.scaleTimeoutMs(FOLD_PAUSE_INTERVAL_MS);
     }
     if (failure == null || ++failureCount % FAILURES_PER_SOURCE == 0) {
       sourceRotation++;

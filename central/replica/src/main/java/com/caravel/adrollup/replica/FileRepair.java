@@ -95,9 +95,7 @@ final class FileRepair extends Repair {
     private long previousRoundMs = Long.MAX_VALUE;
 
     CompletableFuture<Outcome> importFiles() {
-      if (scope.inheritance() == null) {
-        target.setLostCoverage(context.environment().topology().getLostCoverage());
-      }
+      target.setLostCoverage(context.environment().topology().getLostCoverage());
       return Futures.repeatWhile(context.getLoop(), this::copyRound)
           .whenComplete(
               (_, _) -> {

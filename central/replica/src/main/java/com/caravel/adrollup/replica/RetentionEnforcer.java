@@ -90,7 +90,10 @@ final class RetentionEnforcer {
   private Retention getTarget() {
     Settings settings = context.environment().settings();
     long rawFloorMs = settings.get(RetentionSettings.RAW_FLOOR);
-    if (rawFloorMs != RetentionSettings.NO_FLOOR && !context.holdsRetentionBarrier()) {
+    // An empty child can hold the barrier, but its floor would mark the inheritance as installed.
+    if (rawFloorMs != RetentionSettings.NO_FLOOR
+        && (!context.holdsRetentionBarrier()
+            || (context.isJoining() && context.awaitsInheritance()))) {
       rawFloorMs = RetentionSettings.NO_FLOOR;
     }
     return new Retention(

@@ -122,8 +122,9 @@ public record SplitShard(int shardId, List<NodeSpec> nodes) implements TopologyC
         topology.groups().stream()
             .map(
                 group -> observation.uniteInventories(group, ClusterObservation.SiteNode::released))
-            .reduce(observation.getCoverage(parent), Coverage::union)
-            .difference(topology.getLostCoverage());
+            .reduce(Coverage.EMPTY, Coverage::union)
+            .difference(topology.getLostCoverage())
+            .union(observation.getCoverage(parent));
     Step wait =
         Step.Wait.createUnlessAll(
             childNodes,
@@ -153,8 +154,12 @@ public record SplitShard(int shardId, List<NodeSpec> nodes) implements TopologyC
     ClusterObservation.ReplicaNode replica = observation.replicas().get(nodeName);
     long toleranceMs =
         observation.topology().settings().getMillis(CommonSettings.MAX_LAG) / MAX_LAG_DIVISOR;
+    // Neither readiness nor a watermark waits for declared-lost batches.
+    Coverage recovered =
+        observation.getCoverage(parent).intersection(observation.topology().getLostCoverage());
     return replica != null
         && replica.ready()
+        && replica.coverage().containsAll(recovered)
         && observation.topology().getReportedGroups().stream()
             .allMatch(
                 group ->
