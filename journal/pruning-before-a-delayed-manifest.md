@@ -6,10 +6,10 @@
 
 **Cause.** The [pruning after a failed backup](full-backup-share.md) took the failure as proof that no manifest would be written.
 
-**Fix.** The pruner keeps the chunks of a manifest whose write has failed until its sequence number expires. The next backup is too early: it has the same id, so the delayed request can overwrite it.
+**Fix.** The pruner keeps the chunks of each [pending manifest](delayed-manifest-overwrites-a-backup.md) until `backup_retained_count` later backups exist. A manifest that arrives after that is already expired: it is never the newest, and the next pruning deletes it. Until then, `backup verify` can report it.
 
-**Cost.** A share that fills exactly at a manifest keeps that attempt's chunks.
+**Failed attempt.** The first fix kept the record in memory, so a restart of the author lost it.
 
-**Open.** The record is in memory, so a request that is delayed beyond a restart of its author and the next pruning still leaves an incomplete backup. `backup verify` reports it. A record on the author's disk was not tried.
+**Cost.** A share that fills exactly at a manifest keeps that attempt's chunks. While a pending manifest is corrupt, its author deletes no chunks.
 
-**Tests.** `BackupShareTest.manifestThatArrivesAfterItsBackupHasFailedKeepsItsChunks` and `DocumentCopiesTest.prunerKeepsTheChunksOfAnUnconfirmedManifestUntilItExpires`. The expected failure is `DocumentCopiesTest.manifestThatArrivesAfterARestartKeepsItsChunks`.
+**Tests.** `BackupShareTest.manifestThatArrivesAfterItsBackupHasFailedKeepsItsChunks`, `DocumentCopiesTest.prunerKeepsTheChunksOfAnUnconfirmedManifestUntilItExpires` and `manifestThatArrivesAfterARestartKeepsItsChunks`.

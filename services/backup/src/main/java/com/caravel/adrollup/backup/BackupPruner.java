@@ -19,16 +19,6 @@ final class BackupPruner {
   /** For each chunk, the highest sequence number of the read manifests that have it. */
   private final Map<String, Long> lastSequenceByDigest = new HashMap<>();
 
-  /** The chunks of manifests whose write has failed, but which the storage may still receive. */
-  private final Map<BackupId, Set<String>> unconfirmedChunks = new HashMap<>();
-
-  /** Keeps the chunks of manifest, whose write has failed, until its sequence number expires. */
-  void addUnconfirmedManifest(BackupManifest manifest) {
-    unconfirmedChunks
-        .computeIfAbsent(manifest.id(), _ -> new HashSet<>())
-        .addAll(manifest.listChunkDigests());
-  }
-
   /**
    * Keeps the backups that are among the newest retainedCount of the shard and lineage. Only the
    * author may call this, and not while it writes a backup.
@@ -48,11 +38,10 @@ final class BackupPruner {
         repository.deleteManifest(id);
       }
     }
-    long firstRetainedSequence = manifests.isEmpty() ? 0 : manifests.firstKey().sequence();
-    unconfirmedChunks
-        .keySet()
-        .removeIf(id -> !id.getAuthor().equals(author) || id.sequence() < firstRetainedSequence);
-    unconfirmedChunks.values().forEach(unusedChunks::removeAll);
+    long firstRetainedSequence =
+        manifests.size() < retainedCount ? 0 : manifests.firstKey().sequence();
+    prunePendingManifests(
+        repository.getPendingManifests(shardId), author, firstRetainedSequence, unusedChunks);
     manifests.keySet().removeIf(id -> !id.getAuthor().equals(author));
     readManifests.retainAll(new HashSet<>(manifests.values()));
     long firstSequence = manifests.isEmpty() ? Long.MAX_VALUE : manifests.firstKey().sequence();
@@ -88,6 +77,31 @@ final class BackupPruner {
         }
       }
       repository.deleteChunks(author, unusedChunks);
+    }
+  }
+
+  /** Deletes the expired entries of author, and removes the others' chunks from unusedChunks. */
+  private static void prunePendingManifests(
+      PendingManifests pending,
+      BackupId.Author author,
+      long firstRetainedSequence,
+      Set<String> unusedChunks)
+      throws IOException {
+    for (PendingManifests.Entry entry : pending.listEntries()) {
+      if (!entry.id().getAuthor().equals(author)) {
+        continue;
+      }
+      if (entry.id().sequence() < firstRetainedSequence) {
+        pending.deleteEntry(entry);
+        continue;
+      }
+      BackupManifest manifest = pending.findManifest(entry);
+      if (manifest == null) {
+        // An unreadable manifest may need any chunk.
+        unusedChunks.clear();
+      } else {
+        manifest.listChunkDigests().forEach(unusedChunks::remove);
+      }
     }
   }
 }

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * StateFile}, written after its files. {@code chunks/LINEAGE.NODE/DIGEST} is a part of a file that
  * only its author has. A node writes and deletes only its own manifests and chunks, so the storage
  * needs no lock or conditional write. Sealed files are in an {@link ArchiveRepository}, which
- * version 1 lacks.
+ * version 1 lacks. A restore needs none of the {@link PendingManifests}.
  */
 public record BackupRepository(ObjectStorage storage) {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupRepository.class);
@@ -107,6 +107,10 @@ public record BackupRepository(ObjectStorage storage) {
     storage.putObject(file.path(), file.encode(manifest));
   }
 
+  PendingManifests getPendingManifests(int shardId) {
+    return new PendingManifests(storage, shardId);
+  }
+
   ArchiveRepository getSharedFiles(String clusterId) {
     return new ArchiveRepository(storage, clusterId);
   }
@@ -146,7 +150,7 @@ public record BackupRepository(ObjectStorage storage) {
     return contents;
   }
 
-  private static StateFile<BackupManifest> getManifestFile(BackupId id) {
+  static StateFile<BackupManifest> getManifestFile(BackupId id) {
     return new StateFile<>(MANIFEST_DIRECTORY + "/" + id, 2, BackupManifest.class);
   }
 

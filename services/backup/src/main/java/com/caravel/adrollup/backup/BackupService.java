@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -334,7 +335,7 @@ public final class BackupService implements AutoCloseable {
     BackupManifest known = newest;
     if (manifest == null) {
       newest = null;
-    } else if (known == null || !known.id().equals(manifest.id())) {
+    } else if (known == null || !known.equals(manifest)) {
       manifest.checkCluster(environment.topology());
       newest = manifest;
       if (manifest.id().lineage() == lineage) {
@@ -435,18 +436,11 @@ public final class BackupService implements AutoCloseable {
     long startMs = environment.clock().getMonotonicMs();
     long createdAtMs = environment.clock().getWallTimeMs();
     Coverage durable = flushStore();
-    // Otherwise the backups of a shard that has lost its disks would displace the complete ones.
-    if (previous != null
-        && !durable
-            .union(environment.topology().getLostCoverage())
-            .containsAll(previous.coverage())) {
-      throw new IOException(
-          "The replica lacks batches of backup=%s; it must catch up or be restored first"
-              .formatted(previous.id()));
+    if (previous != null) {
+      checkCoverage(durable, previous);
     }
     MountCheck.checkLocationWithPeers(storage, documents);
     List<DocumentId> documentIds = documents.listAllDocuments();
-    BackupId id = new BackupId(shard.id(), author.lineage(), lastSequence + 1, author.node());
     activity.recordProgress();
     // The pool closes first, so that no task reads a released file.
     try (FileSnapshot snapshot = replica.getStore().pinFiles();
@@ -459,6 +453,7 @@ public final class BackupService implements AutoCloseable {
       DocumentCopies.deleteSuperseded(storage);
       List<BackupManifest.StoredFile> files =
           writer.addStore(snapshot, environment.disk(), replica.getStore()::reportCorruptFile);
+      BackupId id = selectNextId(storage, author);
       String archiveUrl = environment.settings().get(ArchiveSettings.URL);
       BackupManifest manifest =
           new BackupManifest(
@@ -470,13 +465,7 @@ public final class BackupService implements AutoCloseable {
               files,
               archiveUrl.equals(url) ? "" : archiveUrl,
               snapshot.getDescriptor().archiveIds());
-      MountCheck.checkLocation(storage, documents);
-      try {
-        repository.writeManifest(manifest);
-      } catch (IOException | RuntimeException e) {
-        pruner.addUnconfirmedManifest(manifest);
-        throw e;
-      }
+      commitManifest(storage, manifest, previous);
       // This records the first backup at a location.
       MountCheck.checkLocation(storage, documents);
       newest = manifest;
@@ -486,6 +475,94 @@ public final class BackupService implements AutoCloseable {
     } finally {
       pinnedFiles = List.of();
       activity.recordEnd();
+    }
+  }
+
+  /** Skips the sequence numbers of pending manifests, so that a delayed one is never the newest. */
+  private BackupId selectNextId(ClusterStorage storage, BackupId.Author author)
+      throws IOException, InterruptedException {
+    long sequence = lastSequence;
+    // An entry is deleted after its manifest is stored, so this order of listings misses neither.
+    for (PendingManifests.Entry entry :
+        storage.openBackups().getPendingManifests(shard.id()).listEntries()) {
+      sequence = Math.max(sequence, entry.id().sequence());
+    }
+    var _ = openRepository(storage);
+    return new BackupId(
+        shard.id(), author.lineage(), Math.max(sequence, lastSequence) + 1, author.node());
+  }
+
+  /** Writes manifest. Its pending entry stays if the result of that write is unknown. */
+  private void commitManifest(
+      ClusterStorage storage, BackupManifest manifest, @Nullable BackupManifest previous)
+      throws IOException, InterruptedException {
+    BackupRepository repository = storage.openBackups();
+    PendingManifests pending = repository.getPendingManifests(shard.id());
+    PendingManifests.Entry entry = pending.addManifest(manifest);
+    try {
+      checkConcurrentBackups(storage, pending, manifest, previous);
+    } catch (IOException e) {
+      deletePendingEntry(pending, entry);
+      throw e;
+    }
+    repository.writeManifest(manifest);
+    deletePendingEntry(pending, entry);
+  }
+
+  private static void deletePendingEntry(PendingManifests pending, PendingManifests.Entry entry) {
+    try {
+      pending.deleteEntry(entry);
+    } catch (IOException e) {
+      LOGGER.warn(
+          "The pending manifest of backup={} stays until it expires: {}", entry.id(), e.toString());
+    }
+  }
+
+  /**
+   * Throws unless manifest follows and covers what other replicas have written or sent since
+   * previous. Each author adds its pending entry first, so at least one of two sees the other.
+   */
+  private void checkConcurrentBackups(
+      ClusterStorage storage,
+      PendingManifests pending,
+      BackupManifest manifest,
+      @Nullable BackupManifest previous)
+      throws IOException, InterruptedException {
+    BackupId id = manifest.id();
+    List<BackupManifest> others = new ArrayList<>();
+    for (PendingManifests.Entry entry : pending.listEntries()) {
+      if (isConcurrent(entry.id(), id, previous)) {
+        Optional.ofNullable(pending.findManifest(entry)).ifPresent(others::add);
+      }
+    }
+    var _ = openRepository(storage);
+    Optional.ofNullable(newest)
+        .filter(other -> isConcurrent(other.id(), id, previous))
+        .ifPresent(others::add);
+    for (BackupManifest other : others) {
+      if (other.id().sequence() >= id.sequence()) {
+        throw new IOException(
+            "backup=%s conflicts with the concurrent backup=%s".formatted(id, other.id()));
+      }
+      checkCoverage(manifest.coverage(), other);
+    }
+  }
+
+  private static boolean isConcurrent(
+      BackupId otherId, BackupId id, @Nullable BackupManifest previous) {
+    return otherId.lineage() == id.lineage()
+        && !otherId.node().equals(id.node())
+        && (previous == null || BackupId.ORDER.compare(otherId, previous.id()) > 0);
+  }
+
+  /** Keeps the backup of a lagging or emptied replica from displacing a more complete one. */
+  private void checkCoverage(Coverage coverage, BackupManifest previous) throws IOException {
+    if (!coverage
+        .union(environment.topology().getLostCoverage())
+        .containsAll(previous.coverage())) {
+      throw new IOException(
+          "The replica lacks batches of backup=%s; it must catch up or be restored first"
+              .formatted(previous.id()));
     }
   }
 

@@ -73,6 +73,14 @@ public record ObsoleteBackups(
     for (BackupId.Author author : authors) {
       repository.deleteChunks(author, repository.listChunks(author).keySet());
     }
+    for (int shardId : ids.stream().map(BackupId::shard).distinct().toList()) {
+      PendingManifests pending = repository.getPendingManifests(shardId);
+      for (PendingManifests.Entry entry : pending.listEntries()) {
+        if (isObsolete(storage, entry.id())) {
+          pending.deleteEntry(entry);
+        }
+      }
+    }
     for (BackupId id : ids) {
       repository.deleteManifest(id);
     }

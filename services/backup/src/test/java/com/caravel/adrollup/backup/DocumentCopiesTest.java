@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How verification and restore treat the copies of a lineage that has no backup of its own. */
 class DocumentCopiesTest {
@@ -127,24 +126,23 @@ class DocumentCopiesTest {
   void prunerKeepsTheChunksOfAnUnconfirmedManifestUntilItExpires() throws IOException {
     BackupManifest first = repository.readManifest(repository.listBackups().getFirst());
     BackupPruner pruner = new BackupPruner();
-    pruner.addUnconfirmedManifest(copyManifest(first, 2, first.files()));
+    repository
+        .getPendingManifests(first.id().shard())
+        .addManifest(copyManifest(first, 2, first.files()));
 
     assertThat(pruneAfterEmptyBackup(pruner, first, 1))
         .isNotEmpty()
         .containsAll(first.listChunkDigests());
-    // The delayed request can overwrite the manifest of the next attempt, which has the same id.
+    // Releases up to 0.2.0 reuse the id, so the delayed request can overwrite their manifest.
     assertThat(pruneAfterEmptyBackup(pruner, first, 2)).containsAll(first.listChunkDigests());
     assertThat(pruneAfterEmptyBackup(pruner, first, 3)).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A restarted node does not know the manifests that its previous process has sent",
-      withExceptions = AssertionError.class)
   void manifestThatArrivesAfterARestartKeepsItsChunks() throws IOException {
     BackupManifest first = repository.readManifest(repository.listBackups().getFirst());
     BackupManifest delayed = copyManifest(first, 2, first.files());
-    new BackupPruner().addUnconfirmedManifest(delayed);
+    repository.getPendingManifests(first.id().shard()).addManifest(delayed);
 
     assertThat(pruneAfterEmptyBackup(new BackupPruner(), first, 1))
         .containsAll(delayed.listChunkDigests());

@@ -15,10 +15,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups to a share that is full or not mounted. */
@@ -35,16 +38,20 @@ class BackupShareTest {
     cluster = new BillingCluster(root, Map.of("store_flush_interval", "200ms"));
     storage = new QuotaStorage(ObjectStorages.openStorage(share.toString()));
     repository = new BackupRepository(storage);
-    cluster.nodes.stopNode("central-1");
+    restartWithQuotaStorage("central-1");
+  }
+
+  private void restartWithQuotaStorage(String nodeName) throws Exception {
+    cluster.nodes.stopNode(nodeName);
     cluster.nodes.startNode(
-        "central-1",
+        nodeName,
         Features.ALL.stream()
             .map(
                 feature ->
                     feature instanceof BackupFeature ? new BackupFeature(_ -> storage) : feature)
             .toList());
     TestCluster.waitUntil(
-        () -> cluster.nodes.getContext("central-1").collectNotReadyReasons().isEmpty());
+        () -> cluster.nodes.getContext(nodeName).collectNotReadyReasons().isEmpty());
   }
 
   @AfterEach
@@ -96,9 +103,6 @@ class BackupShareTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The next backup reuses the id of a backup whose manifest write has failed",
-      withExceptions = AssertionError.class)
   void manifestThatArrivesAfterTheNextBackupRemovesNoCoverage() throws Exception {
     createBackups(1);
     storage.delayManifests();
@@ -114,6 +118,55 @@ class BackupShareTest {
     assertThat(repository.readManifest(repository.listBackups().getLast()).coverage())
         .as("coverage of the newest stored manifest")
         .isEqualTo(confirmedCoverage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"central-1", "central-2"})
+  void manifestOfARestartedAuthorIsCompleteAndPrecedesTheNextBackup(String authorName)
+      throws Exception {
+    RecoverySteps.changeSetting(cluster, "backup_retained_count", "2");
+    List<BackupId> ids = createBackups(2);
+    restartWithQuotaStorage(authorName);
+    RecoverySteps.sendEvents(cluster, eventCount, eventCount + 1);
+    RecoverySteps.assertTotals(cluster, authorName, ++eventCount);
+    storage.delayManifests();
+    assertThat(RecoverySteps.createBackup(cluster, authorName).requestError())
+        .contains("QuotaExceeded");
+    storage.stopDelayingManifests();
+    restartWithQuotaStorage(authorName);
+    BackupId confirmedId = createBackups(1).getFirst();
+    waitUntilPruned(List.of(ids.getLast(), confirmedId));
+
+    storage.deliverManifests();
+
+    List<BackupId> laterIds =
+        repository.listBackups().stream().filter(id -> !ids.contains(id)).toList();
+    assertThat(laterIds).hasSize(2).endsWith(confirmedId);
+    assertThat(RecoverySteps.verifyBackups(repository, laterIds)).isEmpty();
+  }
+
+  @Test
+  void slowBackupDoesNotDisplaceALaterOneOfAnotherReplica() throws Exception {
+    createBackups(1);
+    RecoverySteps.sendEvents(cluster, 1, 2);
+    RecoverySteps.assertTotals(cluster, "central-1", 2);
+    FutureTask<BackupStatus> laterBackup =
+        new FutureTask<>(
+            () -> {
+              RecoverySteps.sendEvents(cluster, 2, 3);
+              RecoverySteps.assertTotals(cluster, "central-2", 3);
+              return RecoverySteps.createBackup(cluster, "central-2");
+            });
+    restartWithQuotaStorage("central-3");
+    storage.runBeforeNextChunk(laterBackup);
+
+    BackupStatus slowStatus = RecoverySteps.createBackup(cluster, "central-3");
+
+    assertThat(laterBackup).isDone();
+    assertThat(repository.listBackups().getLast()).isEqualTo(laterBackup.get().newestBackup());
+    assertThat(slowStatus.requestError()).contains("lacks batches");
+    assertThat(RecoverySteps.createBackup(cluster, "central-3").requestError()).isNull();
+    assertThat(storage.listNames("pending-manifests/0")).isEmpty();
   }
 
   @Test

@@ -18,6 +18,7 @@ final class QuotaStorage implements ObjectStorage {
   private volatile int maxChunkCount = Integer.MAX_VALUE;
   private final Map<String, byte[]> delayedManifests = new HashMap<>();
   private boolean delaysManifests;
+  private Runnable chunkCallback = () -> {};
 
   QuotaStorage(ObjectStorage delegate) {
     this.delegate = delegate;
@@ -37,6 +38,10 @@ final class QuotaStorage implements ObjectStorage {
     delaysManifests = false;
   }
 
+  synchronized void runBeforeNextChunk(Runnable callback) {
+    chunkCallback = callback;
+  }
+
   synchronized void deliverManifests() throws IOException {
     for (Map.Entry<String, byte[]> manifest : delayedManifests.entrySet()) {
       delegate.putObject(manifest.getKey(), manifest.getValue());
@@ -47,6 +52,10 @@ final class QuotaStorage implements ObjectStorage {
 
   @Override
   public synchronized void putObject(String key, byte[] contents) throws IOException {
+    if (key.startsWith("chunks/")) {
+      chunkCallback.run();
+      chunkCallback = () -> {};
+    }
     if (delaysManifests && key.startsWith("manifests/")) {
       delayedManifests.put(key, contents);
       throw new IOException("QuotaExceeded");
