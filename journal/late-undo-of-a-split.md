@@ -8,8 +8,10 @@
 
 **Fix.** It asks every current and retired site node for `GET /v1/log/batches`. It refuses, before any change, if a batch of the children's newest backups is neither there, nor in the parent's newest backup, nor declared lost.
 
-**Cost.** Each group that has written since the parent's backup must answer, even a retired one.
+A batch could still reach `log_retention` between that check and the new topology's arrival at its site. So a confirmed command then makes each site node durably discard the children's backup reports, without which it deletes nothing, and repeats the check on the nodes that did. It does both again after claiming the lineage, because until then a child that only the operator cannot reach may write and report a backup.
 
-**Open.** The check and the new topology's arrival at a site are not atomic, so a batch can reach `log_retention` in between. A fix would suspend deletion before the check, and was not tried. `UndoneTakeoverTest.splitIsNotUndoneIfASiteDeletesBatchesDuringTheCommand` is its expected failure.
+**Rejected.** A suspension with a timeout would end while the command is paused.
 
-**Test.** `UndoneTakeoverTest.splitIsUndoneOnlyWhileTheSitesStoreTheLaterBatches`.
+**Cost.** Each group that has written since the parent's backup must answer, even a retired one. If the command fails after the first check, sites free no space until the children run again. If it fails in the last, backups also stop until the next takeover.
+
+**Tests.** `UndoneTakeoverTest.splitIsUndoneOnlyWhileTheSitesStoreTheLaterBatches` and `sitesKeepBatchesThatExpireWhileASplitIsUndone`, and the log's `RetentionTest.discardedBackupReportPermitsNoEvictionAfterARestart`.

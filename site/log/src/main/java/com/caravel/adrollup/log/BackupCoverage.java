@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.ShardState;
+import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.SerialExecutor;
@@ -38,6 +39,8 @@ final class BackupCoverage {
   /** The reports on the disk. Those from before the start only allow an eviction. */
   private Map<Integer, LogProtocol.BackupReport> storedReportsByShard = Map.of();
 
+  private CompletableFuture<Void> lastDeletion = CompletableFuture.allOf();
+
   BackupCoverage(NodeEnvironment environment) {
     this.environment = environment;
     executor = new SerialExecutor(environment.loop());
@@ -67,13 +70,40 @@ final class BackupCoverage {
               logFailure(executor.submit(this::storeReports));
               return CompletableFuture.completedFuture(Message.of(response));
             });
+    environment
+        .rpc()
+        .register(
+            LogProtocol.DISCARD_BACKUP_REPORTS,
+            (_, request) ->
+                discardReports(request.body().shardIds())
+                    .thenCompose(_ -> lastDeletion)
+                    .thenApply(_ -> Empty.MESSAGE));
+  }
+
+  /** Makes a request to discard reports wait for deletion, which may rely on them. */
+  void recordDeletion(CompletableFuture<Void> deletion) {
+    lastDeletion = deletion;
+  }
+
+  /** Durably discards the reports of shardIds. Later reports count again. */
+  private CompletableFuture<Void> discardReports(List<Integer> shardIds) {
+    return executor.submit(
+        () -> {
+          Map<Integer, LogProtocol.BackupReport> remaining = collectNewestReports();
+          shardIds.forEach(remaining::remove);
+          shardIds.forEach(reportsByShard::remove);
+          return writeReports(new Reports(remaining));
+        });
   }
 
   private CompletableFuture<Void> storeReports() {
     Reports reports = new Reports(collectNewestReports());
-    if (reports.reportsByShard().equals(storedReportsByShard)) {
-      return CompletableFuture.allOf();
-    }
+    return reports.reportsByShard().equals(storedReportsByShard)
+        ? CompletableFuture.allOf()
+        : writeReports(reports);
+  }
+
+  private CompletableFuture<Void> writeReports(Reports reports) {
     return environment
         .loop()
         .offload(

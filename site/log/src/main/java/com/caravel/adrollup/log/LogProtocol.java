@@ -7,6 +7,7 @@ import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,11 @@ public final class LogProtocol {
   public static final Endpoint<BackupReport, StoredStreams> REPORT_BACKUP =
       new Endpoint<>("log.report_backup", BackupReport.class, StoredStreams.class, Access.CENTRAL);
 
+  /** After the response, the node deletes no batch that those shards need until they report. */
+  public static final Endpoint<DiscardRequest, Empty> DISCARD_BACKUP_REPORTS =
+      new Endpoint<>(
+          "log.discard_backup_reports", DiscardRequest.class, Empty.class, Access.CENTRAL);
+
   /**
    * Served by central nodes. Like every response, its own brings the caller's topology up to date.
    */
@@ -63,6 +69,15 @@ public final class LogProtocol {
 
   /** States which of the group's batches are in the newest backup of a shard at url. */
   public record BackupReport(String url, int shardId, Coverage coverage) {}
+
+  /** Names the shards whose {@link BackupReport}s no longer permit a deletion. */
+  public record DiscardRequest(List<Integer> shardIds) {
+    public DiscardRequest {
+      if (shardIds == null || shardIds.stream().anyMatch(Objects::isNull)) {
+        throw new IllegalArgumentException("shard_ids must be an array of integers");
+      }
+    }
+  }
 
   /**
    * The streams that the next {@link BackupReport} needs. Null means all, as release 0.1.0 needs.

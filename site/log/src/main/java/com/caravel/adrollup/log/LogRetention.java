@@ -38,11 +38,14 @@ final class LogRetention {
             environment.settings().getMillis(LogSettings.RETENTION),
             MIN_SEGMENT_AGE_MS,
             MAX_SEGMENT_AGE_MS);
-    return store
-        .sealSegmentsCreatedBefore(environment.clock().getMonotonicMs() - segmentAgeMs)
-        .thenCompose(_ -> store.deleteSegments(backups.selectUnneeded(releases.getExpired())))
-        .thenCompose(_ -> store.measureUsableBytes())
-        .thenCompose(_ -> evictSegments());
+    CompletableFuture<Void> deletion =
+        store
+            .sealSegmentsCreatedBefore(environment.clock().getMonotonicMs() - segmentAgeMs)
+            .thenCompose(_ -> store.deleteSegments(backups.selectUnneeded(releases.getExpired())))
+            .thenCompose(_ -> store.measureUsableBytes())
+            .thenCompose(_ -> evictSegments());
+    backups.recordDeletion(deletion);
+    return deletion;
   }
 
   /** Returns the released batches that the node should not copy from a peer. */

@@ -94,6 +94,37 @@ class RetentionTest {
   }
 
   @Test
+  void discardedBackupReportPermitsNoEvictionAfterARestart() {
+    SimulatedGroup site =
+        new SimulatedGroup(
+            new Settings(
+                Map.of(
+                    "backup_url",
+                    "/backups",
+                    "log_segment_size",
+                    "1B",
+                    "log_disk_reserve",
+                    "2000B")));
+    StreamId firstStream = site.getStream();
+    Coverage batches = Coverage.of(firstStream, 0, 100);
+    site.appendBatches(100);
+    site.releaseBatches(batches);
+    site.reportBackup("/backups", batches);
+    site.simulation.runFor(2_000);
+
+    site.discardBackupReports(0);
+    site.startNode(WRITER);
+    SimulatedDisk disk = site.getMachine(WRITER).getDisk();
+    disk.setTotalBytes(disk.getTotalBytes() - disk.getUsableBytes() + 1_000);
+    site.simulation.runFor(10_000);
+    assertThat(site.readBatchNumbers(WRITER, firstStream)).hasSize(100);
+
+    site.reportBackup("/backups", batches);
+    site.simulation.runFor(10_000);
+    assertThat(site.readBatchNumbers(WRITER, firstStream)).hasSizeLessThan(100);
+  }
+
+  @Test
   void refusesWritesAfterMaxOutageAcrossRestartsUntilTheNextRelease() {
     skipTime(Duration.ofHours(30));
     group.appendBatches(1);

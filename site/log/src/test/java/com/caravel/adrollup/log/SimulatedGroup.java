@@ -111,6 +111,14 @@ final class SimulatedGroup {
     simulation.await(central.topologyStore().install(central.topology().withSettings(settings)));
   }
 
+  void discardBackupReports(int shardId) {
+    var request = Message.of(new LogProtocol.DiscardRequest(List.of(shardId)));
+    simulation.await(
+        central
+            .rpc()
+            .call(WRITER, Lane.CONTROL, LogProtocol.DISCARD_BACKUP_REPORTS, request, TIMEOUT_MS));
+  }
+
   void releaseBatches(Coverage released) {
     simulation.await(client.releaseBatches(WRITER, new ReleaseRequest(released, 1), TIMEOUT_MS));
   }

@@ -2,6 +2,8 @@ package com.caravel.adrollup.cli.topology;
 
 import com.caravel.adrollup.cli.connection.OperatorConnections;
 import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.topology.NodeRole;
@@ -23,23 +25,47 @@ final class SiteBatches {
 
   private SiteBatches() {}
 
-  /** Returns the batches on the current and retired site nodes that answer. Blocks. */
-  static Coverage fetchStoredCoverage(ClusterDirectory directory) {
+  /**
+   * Returns the batches on the current and retired site nodes that answer. Blocks.
+   *
+   * @param removedShardIds the shards whose backup reports each node must discard first, so that it
+   *     keeps the batches that it lists
+   */
+  static Coverage fetchStoredCoverage(ClusterDirectory directory, List<Integer> removedShardIds) {
     Topology topology = directory.readTopology();
     return Stream.concat(topology.nodes().stream(), topology.getRetiredNodes().stream())
         .filter(node -> node.role() == NodeRole.SITE)
         .gather(
             Gatherers.mapConcurrent(
-                MAX_CONCURRENT_CALLS, node -> fetchNodeCoverage(directory, node)))
+                MAX_CONCURRENT_CALLS, node -> fetchNodeCoverage(directory, node, removedShardIds)))
         .reduce(Coverage.EMPTY, Coverage::union);
   }
 
-  private static Coverage fetchNodeCoverage(ClusterDirectory directory, NodeSpec node) {
-    try (ApiClient client =
-        new ApiClient(
-            OperatorConnections.createConfig(directory, List.of(node), Scope.MONITOR),
-            REQUEST_TIMEOUT,
-            Duration.ZERO)) {
+  private static ApiClient createClient(ClusterDirectory directory, NodeSpec node, Scope scope)
+      throws IOException {
+    return new ApiClient(
+        OperatorConnections.createConfig(directory, List.of(node), scope),
+        REQUEST_TIMEOUT,
+        Duration.ZERO);
+  }
+
+  private static void discardBackupReports(
+      ClusterDirectory directory, NodeSpec node, List<Integer> shardIds)
+      throws IOException, InterruptedException {
+    try (ApiClient client = createClient(directory, node, Scope.SITE)) {
+      client.sendRequest(
+          ApiRequest.of("POST", SiteLogFeature.DISCARD_REPORTS_PATH)
+              .withJsonBody(Json.MAPPER.valueToTree(new LogProtocol.DiscardRequest(shardIds)))
+              .asIdempotent());
+    }
+  }
+
+  private static Coverage fetchNodeCoverage(
+      ClusterDirectory directory, NodeSpec node, List<Integer> removedShardIds) {
+    try (ApiClient client = createClient(directory, node, Scope.MONITOR)) {
+      if (!removedShardIds.isEmpty()) {
+        discardBackupReports(directory, node, removedShardIds);
+      }
       return Json.MAPPER
           .treeToValue(
               client.getJson(SiteLogFeature.BATCHES_PATH), SiteLogFeature.StoredBatches.class)

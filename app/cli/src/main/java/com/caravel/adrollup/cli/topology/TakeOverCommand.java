@@ -110,20 +110,9 @@ public final class TakeOverCommand implements Callable<Integer> {
     ClusterDirectory directory = directoryOption.getDirectory();
     Set<String> answeringNodes = synchronizeDirectory(directory);
     Topology current = directory.readTopology();
-    var storage =
+    var splitStorage =
         new ClusterStorage(current.withSettings(applySettings(directory, current, answeringNodes)));
-    for (int shardId : splitShardIds) {
-      storage =
-          new ClusterStorage(
-              SplitReversal.reinstateShard(
-                  storage,
-                  directory
-                      .readFormerTopology(topology -> topology.findShard(shardId) != null)
-                      .orElse(current),
-                  shardId,
-                  answeringNodes,
-                  SiteBatches.fetchStoredCoverage(directory)));
-    }
+    ClusterStorage storage = reinstateShards(directory, splitStorage, answeringNodes, List.of());
     List<String> lostNodes = findLostNodes(storage, answeringNodes);
     Provisioner provisioner = Provisioner.create(directory, certificateDirectory);
     List<NodeSpec> replacements = createReplacements(storage.topology(), lostNodes, provisioner);
@@ -135,7 +124,17 @@ public final class TakeOverCommand implements Callable<Integer> {
     }
     long token = new SecureRandom().nextLong();
     migration.copyDocuments(token);
+    retainSiteBatches(directory, splitStorage, storage.topology(), answeringNodes);
     Topology successor = Takeover.startLineage(storage, replacements, token);
+    try {
+      // Until the new lineage started, an unreachable child could write and report backups.
+      retainSiteBatches(directory, splitStorage, successor, answeringNodes);
+    } catch (IOException e) {
+      throw new IOException(
+          e.getMessage()
+              + ". The topology is unchanged, but backups stop until a take-over succeeds",
+          e);
+    }
     Settings reinstated = successor.settings();
     for (String nodeName : lostNodes) {
       provisioner.configureNode(successor, successor.getNode(nodeName));
@@ -150,6 +149,47 @@ public final class TakeOverCommand implements Callable<Integer> {
         "Started lineage %d. Install %s from %s, run 'adrollup backup restore' on one replica of each of their shards, and start them%n",
         new ClusterStorage(successor).getLineage(), lostNodes, directory.root().resolve("config"));
     return 0;
+  }
+
+  /** Applies each --undo-split to storage, or throws if that would lose a batch. */
+  private ClusterStorage reinstateShards(
+      ClusterDirectory directory,
+      ClusterStorage storage,
+      Set<String> answeringNodes,
+      List<Integer> removedShardIds)
+      throws IOException {
+    ClusterStorage result = storage;
+    for (int shardId : splitShardIds) {
+      result =
+          new ClusterStorage(
+              SplitReversal.reinstateShard(
+                  result,
+                  directory
+                      .readFormerTopology(topology -> topology.findShard(shardId) != null)
+                      .orElse(storage.topology()),
+                  shardId,
+                  answeringNodes,
+                  SiteBatches.fetchStoredCoverage(directory, removedShardIds)));
+    }
+    return result;
+  }
+
+  /**
+   * Stops the deletions that rely on the backups of the shards which successor lacks, and then
+   * repeats the checks of {@link #reinstateShards}.
+   */
+  private void retainSiteBatches(
+      ClusterDirectory directory,
+      ClusterStorage storage,
+      Topology successor,
+      Set<String> answeringNodes)
+      throws IOException {
+    List<Integer> removedShardIds =
+        storage.topology().shards().stream()
+            .map(Shard::id)
+            .filter(shardId -> successor.findShard(shardId) == null)
+            .toList();
+    var _ = reinstateShards(directory, storage, answeringNodes, removedShardIds);
   }
 
   private Settings applySettings(

@@ -45,7 +45,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UndoneTakeoverTest {
   private static final List<String> EAST_NODES = List.of("east-1", "east-2", "east-3");
@@ -150,10 +149,7 @@ class UndoneTakeoverTest {
 
   @Test
   @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  @ExpectedToFail(
-      value = "Sites can delete batches between the check and the publication of the topology",
-      withExceptions = AssertionError.class)
-  void splitIsNotUndoneIfASiteDeletesBatchesDuringTheCommand() throws Exception {
+  void sitesKeepBatchesThatExpireWhileASplitIsUndone() throws Exception {
     takeOverByMistake();
     cluster.executeCommand(new TopologyCommand(), "set", "log_segment_size=4KiB");
     splitAndBackUpBatches();
@@ -162,6 +158,7 @@ class UndoneTakeoverTest {
     Topology shortRetention =
         cluster.directory.signTopology(
             topology.withSettings(topology.settings().with("log_retention", "2s")));
+    Coverage appended = readInventory("east-1").stored();
     // A FIFO as the signing key blocks the command after its check.
     Path keyFile = root.resolve("keys", "topology.jwk");
     byte[] key = Files.readAllBytes(keyFile);
@@ -179,13 +176,17 @@ class UndoneTakeoverTest {
             Futures.composeOn(
                 environment.loop(), () -> environment.topologyStore().install(shortRetention)));
       }
-      waitUntilLastBatchDeleted();
+      // This exceeds log_retention and the following maintenance runs.
+      Thread.sleep(Duration.ofSeconds(6));
       Files.delete(keyFile);
       Files.write(keyFile, key);
       output.write(key);
     }
 
-    assertThat(exitCode.get()).as("the exit code of take-over").isNotZero();
+    assertThat(exitCode.get()).as("the exit code of take-over").isZero();
+    for (String nodeName : EAST_NODES) {
+      assertThat(readInventory(nodeName).stored()).isEqualTo(appended);
+    }
   }
 
   private void splitAndBackUpBatches() throws Exception {

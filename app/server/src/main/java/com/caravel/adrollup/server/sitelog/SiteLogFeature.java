@@ -1,6 +1,7 @@
 package com.caravel.adrollup.server.sitelog;
 
 import com.caravel.adrollup.log.Inventory;
+import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.log.LogSettings;
 import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.log.SiteLogStatus;
@@ -16,6 +17,8 @@ import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.transport.Clock;
 import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,7 +34,9 @@ public final class SiteLogFeature implements Feature {
   public static final String STATUS_SECTION = "log";
 
   public static final String BATCHES_PATH = "/v1/log/batches";
+  public static final String DISCARD_REPORTS_PATH = "/v1/log/backup-reports/discard";
 
+  private static final long DISCARD_TIMEOUT_MS = 10_000;
   private static final Duration MAX_EXTENSION = Duration.ofDays(30);
 
   /** The batches that a site node can serve; none while its log recovers its files. */
@@ -92,6 +97,28 @@ public final class SiteLogFeature implements Feature {
             BATCHES_PATH,
             Scope.MONITOR,
             exchange -> sendStoredBatches(exchange, log, node.getEnvironment()));
+    node.getRouter()
+        .addRoute(
+            "POST",
+            DISCARD_REPORTS_PATH,
+            Scope.SITE,
+            exchange -> discardBackupReports(exchange, node.getEnvironment()));
+  }
+
+  private static void discardBackupReports(Exchange exchange, NodeEnvironment environment)
+      throws IOException, InterruptedException {
+    var request = exchange.readJson(LogProtocol.DiscardRequest.class);
+    exchange.addAuditDetail("shard_ids", request.shardIds());
+    Futures.await(
+        environment
+            .rpc()
+            .call(
+                environment.nodeName(),
+                Lane.CONTROL,
+                LogProtocol.DISCARD_BACKUP_REPORTS,
+                Message.of(request),
+                DISCARD_TIMEOUT_MS));
+    exchange.sendJson(200, Map.of());
   }
 
   private static void sendStoredBatches(Exchange exchange, SiteLog log, NodeEnvironment environment)

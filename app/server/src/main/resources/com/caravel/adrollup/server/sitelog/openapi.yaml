@@ -41,6 +41,25 @@ paths:
                 properties:
                   coverage: {type: object}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/log/backup-reports/discard:
+    post:
+      operationId: discardBackupReports
+      summary: Makes this site node keep its batches until these shards report their backups again.
+      security: [{token: [site]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [shard_ids]
+              properties:
+                shard_ids: {type: array, items: {type: integer}}
+      responses:
+        "200":
+          description: The change is on this node's disk, and earlier deletions have ended.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/topology/installation:
     post:
       operationId: installTopology
