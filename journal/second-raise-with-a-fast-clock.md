@@ -6,6 +6,9 @@
 
 **Cause.** With fewer than three clocks, `LatenessFence.computeChangeTimeMs` keeps the fast one. `LatenessSettings.recordChange` evaluates `max_lateness_at_change` at that future time, when the first raise allows more lateness. That value also applies to all earlier times.
 
-**Open.** No fix has been attempted yet. The suggested one leaves `max_lateness_changed_at` and `max_lateness_at_change` unchanged while an earlier raise still limits the lateness at the oldest watermark.
+**Fix.** A change keeps each earlier record with a lower lateness in `max_lateness_earlier_changes`, and sites apply the lowest limit of all records.
+Leaving the last record unchanged instead would need the true time, to decide whether the first raise is complete.
 
-**Test.** `LatenessFenceTest.secondRaiseWithOneFastClockReopensNoPeriod` is expected to fail. It covers the fast site clock.
+**Cost.** One more managed setting, which earlier builds ignore. The fast clock still delays the second raise by its error.
+
+**Test.** `LatenessFenceTest.secondRaiseWithOneFastClockReopensNoPeriod`.

@@ -18,7 +18,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LatenessFenceTest {
   private static final long NOW_MS = 1_790_000_000_000L;
@@ -90,20 +89,23 @@ class LatenessFenceTest {
     assertThat(getAcceptedHours(NOW_MS + (expectedHours + 1) * HOUR_MS)).isEqualTo(49);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The second raise evaluates max_lateness_at_change at the time of the fast clock",
-      withExceptions = AssertionError.class)
-  void secondRaiseWithOneFastClockReopensNoPeriod() {
+  @ParameterizedTest
+  @CsvSource({"1", "24", "100"})
+  void secondRaiseWithOneFastClockReopensNoPeriod(long offsetHours) {
     addSiteNodes(NOW_MS, NOW_MS);
     setMaxLateness("72h");
     assertThat(getAcceptedHours(NOW_MS)).isEqualTo(48);
 
-    addSiteNodes(NOW_MS + 24 * HOUR_MS, NOW_MS);
+    addSiteNodes(NOW_MS + offsetHours * HOUR_MS, NOW_MS);
     reachableNodes.keySet().retainAll(List.of("east-1"));
     setMaxLateness("96h");
 
     assertThat(getAcceptedHours(NOW_MS)).as("accepted hours after the second raise").isEqualTo(48);
+
+    setMaxLateness("120h");
+    assertThat(List.of(0L, 5L, 24L, 148L))
+        .map(hours -> getAcceptedHours(NOW_MS + hours * HOUR_MS))
+        .containsExactly(48L, 53L, 72L, 120L);
   }
 
   @Test

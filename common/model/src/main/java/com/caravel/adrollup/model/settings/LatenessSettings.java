@@ -1,7 +1,10 @@
 package com.caravel.adrollup.model.settings;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Records the changes of {@code max_lateness}, so that none of them changes a closed period. */
 public final class LatenessSettings {
@@ -29,6 +32,13 @@ public final class LatenessSettings {
           "0s",
           "Lateness by which periods were closed at the last change of max_lateness. Set automatically.");
 
+  private static final Setting<List<Change>> EARLIER_CHANGES =
+      new Setting<>(
+          "max_lateness_earlier_changes",
+          "",
+          "Earlier values of max_lateness_changed_at and max_lateness_at_change, in milliseconds. Set automatically.",
+          Change::parseList);
+
   public static final Setting<Long> INITIAL_BOUND =
       Setting.ofLong(
           "max_lateness_initial_bound",
@@ -36,7 +46,29 @@ public final class LatenessSettings {
           "Watermark, in epoch milliseconds, that a new site node assumes if its clock is earlier. Set automatically.");
 
   public static final List<Setting<?>> ALL =
-      List.of(PREVIOUS, LOWERED_AT, CHANGED_AT, AT_CHANGE, INITIAL_BOUND);
+      List.of(PREVIOUS, LOWERED_AT, CHANGED_AT, AT_CHANGE, EARLIER_CHANGES, INITIAL_BOUND);
+
+  /** A value of {@link #CHANGED_AT} with its {@link #AT_CHANGE}. */
+  private record Change(long changedAtMs, long closingLatenessMs) {
+    static List<Change> parseList(String text) {
+      return Stream.of(text.split(",", -1))
+          .filter(entry -> !entry.isEmpty())
+          .map(entry -> entry.split(":", 2))
+          .map(fields -> new Change(Long.parseLong(fields[0]), Long.parseLong(fields[1])))
+          .toList();
+    }
+
+    static String formatList(List<Change> changes) {
+      return changes.stream()
+          .map(change -> change.changedAtMs + ":" + change.closingLatenessMs)
+          .collect(Collectors.joining(","));
+    }
+
+    /** Returns the highest lateness at timeMs that reopens no period closed before this change. */
+    long computeLimitMs(long timeMs) {
+      return closingLatenessMs + Math.max(0, timeMs - changedAtMs);
+    }
+  }
 
   private LatenessSettings() {}
 
@@ -72,6 +104,14 @@ public final class LatenessSettings {
     long closingMs = limitToOpenPeriods(current, getMaxLatenessMs(current, nowMs), nowMs);
     Settings recorded =
         next.with(CHANGED_AT.key(), Long.toString(nowMs)).with(AT_CHANGE.key(), closingMs + "ms");
+    // nowMs may be from a fast clock, so lower limits of earlier changes must stay in effect.
+    List<Change> earlierChanges =
+        listChanges(current).stream()
+            .filter(change -> change.closingLatenessMs() < closingMs)
+            .toList();
+    if (!earlierChanges.equals(recorded.get(EARLIER_CHANGES))) {
+      recorded = recorded.with(EARLIER_CHANGES.key(), Change.formatList(earlierChanges));
+    }
     // A lagging or restored replica can have a watermark from before any earlier lowering.
     return nextMs > currentMs
         ? recorded
@@ -81,9 +121,16 @@ public final class LatenessSettings {
   }
 
   private static long limitToOpenPeriods(Settings settings, long latenessMs, long timeMs) {
-    long changedAtMs = settings.get(CHANGED_AT);
-    return changedAtMs == 0
-        ? latenessMs
-        : Math.min(latenessMs, settings.getMillis(AT_CHANGE) + Math.max(0, timeMs - changedAtMs));
+    return listChanges(settings).stream()
+        .mapToLong(change -> change.computeLimitMs(timeMs))
+        .reduce(latenessMs, Math::min);
+  }
+
+  private static List<Change> listChanges(Settings settings) {
+    List<Change> changes = new ArrayList<>(settings.get(EARLIER_CHANGES));
+    if (settings.get(CHANGED_AT) != 0) {
+      changes.add(new Change(settings.get(CHANGED_AT), settings.getMillis(AT_CHANGE)));
+    }
+    return changes;
   }
 }
