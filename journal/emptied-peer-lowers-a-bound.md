@@ -6,6 +6,10 @@
 
 **Cause**, by reading. `WatermarkBound.lowerUnconfirmedBound` trusts the bound of a caught-up peer. An emptied peer stops adopting bounds at a mirror's first request, even if the node with the highest bound has not answered yet.
 
-**Open.** No fix has been attempted yet. The suggested one lets a node without a stored bound adopt bounds until both peers have answered.
+**Fix.** A started node adopts the first bound of each peer, however late it arrives. It cannot report that it has caught up before that. This also applies to an old disk, and after another restart.
 
-**Test.** `CentralTimeTest.peerWithAnEmptyDiskLowersNoBoundWhileAllClocksAreSlow` is expected to fail.
+**Cost.** A starting node now always copies a bound that two fast clocks have raised; before, a mirror's request could prevent that.
+
+**Limit.** While the only node with the bound is unreachable, its peers accept events by their slow clocks. They have the inputs of a group with correct clocks and one stopped node, which must accept them.
+
+**Test.** `CentralTimeTest.peerWithAnEmptyDiskLowersNoBoundWhileAllClocksAreSlow`.

@@ -123,9 +123,6 @@ class CentralTimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A node lowers its watermark bound after the only peer that shared it loses its disk",
-      withExceptions = AssertionError.class)
   void peerWithAnEmptyDiskLowersNoBoundWhileAllClocksAreSlow() {
     ReplicationFixture fixture = createFixture(FeatureLevel.LATEST);
     String intactNode = fixture.siteNodes.get(0);

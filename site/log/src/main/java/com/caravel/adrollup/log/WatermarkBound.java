@@ -146,11 +146,13 @@ final class WatermarkBound {
 
   /** Records the response to a request that was sent at requestMonotonicMs. */
   void recordPeerBound(Inventory inventory, long requestMonotonicMs) {
-    if (adoptsPeerBounds) {
+    String peerName = inventory.writerStream().node();
+    // A peer can lower its bound once this node has caught up, which takes a response from it.
+    if (adoptsPeerBounds || !boundsByPeer.containsKey(peerName)) {
       raiseBound(inventory.watermarkBoundMs());
     }
     boundsByPeer.merge(
-        inventory.writerStream().node(),
+        peerName,
         new PeerBound(inventory.watermarkBoundMs(), requestMonotonicMs, inventory.caughtUp()),
         (known, added) -> added.requestMonotonicMs() < known.requestMonotonicMs() ? known : added);
   }
