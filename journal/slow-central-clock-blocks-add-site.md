@@ -6,6 +6,8 @@
 
 **Cause**, by reading. `AddGroup.includeInWatermarks` waits for a watermark on every ready replica, and the slow one discards it as being in the future.
 
-**Open.** No fix has been attempted yet. The suggested one does not wait for a replica whose clock is slow, if the other replicas of its shard have the watermark.
+**Fix.** The command does not wait for a replica whose watermark of an existing group is missing, or over `max_lag` before a peer's watermark of the new group. That replica's answers are `partial` already.
 
-**Test.** `AddGroupTest.oneSlowCentralClockDoesNotBlockAnAddition` is expected to fail. It plans the step for a constructed observation, in which one ready replica has no watermark.
+**Cost.** While another site is cut off, the command waits for only one replica of each shard. The others can briefly answer with a null watermark for the new site.
+
+**Test.** `AddGroupTest`.

@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AddGroupTest {
   private static final long NOW_MS = 1_790_000_000_000L;
@@ -25,14 +24,18 @@ class AddGroupTest {
   private static final Map<String, Long> WATERMARKS_MS = Map.of("east", NOW_MS, "west", NOW_MS);
 
   @Test
-  @ExpectedToFail(
-      value = "AddGroup waits for every ready replica, and a slow one discards current watermarks",
-      withExceptions = AssertionError.class)
   void oneSlowCentralClockDoesNotBlockAnAddition() {
     assertThat(planAddition(NOW_MS, WATERMARKS_MS)).isInstanceOf(Step.Publish.class);
 
     assertThat(planAddition(NOW_MS + CLOCK_OFFSET_MS, Map.of()))
         .as("step while central-1 discards all watermarks")
+        .isInstanceOf(Step.Publish.class);
+  }
+
+  @Test
+  void additionWaitsOnlyForReplicasWithCurrentWatermarks() {
+    assertThat(planAddition(NOW_MS, Map.of("east", NOW_MS))).isInstanceOf(Step.Wait.class);
+    assertThat(planAddition(NOW_MS, Map.of("east", NOW_MS + CLOCK_OFFSET_MS)))
         .isInstanceOf(Step.Publish.class);
   }
 

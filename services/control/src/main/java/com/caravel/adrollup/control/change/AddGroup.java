@@ -2,8 +2,10 @@ package com.caravel.adrollup.control.change;
 
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.TopologyRules;
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.topology.GroupState;
 import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.model.topology.TopologyBuilder;
@@ -52,14 +54,34 @@ public record AddGroup(String site, String groupName, List<NodeSpec> nodes)
     Step wait = Step.Wait.createUnlessAll(group.nodes(), observation::isReady, "start");
     if (wait != null) {
       return wait;
-    } else if (topology.getActiveShards().stream()
-        .flatMap(shard -> observation.getReplicas(shard).stream())
-        .anyMatch(replica -> replica.ready() && !replica.watermarksMs().containsKey(groupName))) {
+    } else if (!topology.getActiveShards().stream()
+        .allMatch(shard -> hasFirstWatermark(observation, shard))) {
       return new Step.Wait("Waiting for the first watermark of group " + groupName);
     }
     return new Step.Publish(
         new TopologyBuilder(topology).putGroup(group.withState(GroupState.JOINING)).build(),
         "Including group %s in the watermark of site %s".formatted(groupName, site));
+  }
+
+  /**
+   * Returns whether each ready replica of shard has a watermark of the new group, or is already
+   * over max_lag behind a peer's, as one with a slow clock is. Its answers are partial in either
+   * state.
+   */
+  private boolean hasFirstWatermark(ClusterObservation observation, Shard shard) {
+    Topology topology = observation.topology();
+    long minWatermarkMs =
+        observation.getWatermarkMs(shard, groupName)
+            - topology.settings().getMillis(CommonSettings.MAX_LAG);
+    return observation.getReplicas(shard).stream()
+        .filter(ClusterObservation.ReplicaNode::ready)
+        .map(ClusterObservation.ReplicaNode::watermarksMs)
+        .filter(watermarksMs -> !watermarksMs.containsKey(groupName))
+        .allMatch(
+            watermarksMs ->
+                topology.getReportedGroups().stream()
+                    .anyMatch(
+                        group -> watermarksMs.getOrDefault(group.name(), 0L) < minWatermarkMs));
   }
 
   /**
