@@ -12,6 +12,7 @@ After a raise, a site's earliest accepted event time stays constant until the ne
 **Cost.** A raise admits no backlog that was already too late; that needs a backfill token. A value that those three commands lower closes periods only after the next `topology set`.
 A second lowering closes periods by the highest value until 10 minutes after every site has it.
 
-**Limit.** `init --drill-of` and `local up` take the time of a raise from their own machine, so a clock that is over 10 minutes slow there reopens the difference. The other commands [ask the sites](raise-under-wrong-clocks.md).
+**Slow clocks.** `local up` took the time of a raise from its machine, so a slow clock reopened the difference. It now also reads the site nodes' stored watermark bounds, unless they [close the current time](all-clocks-set-back.md).
+`init --drill-of` uses its machine's clock, but a drill has no site nodes that could accept an event. The other commands [ask the sites](raise-under-wrong-clocks.md).
 
 **Tests.** `LatenessFenceTest`, `LatenessChangeTest`.

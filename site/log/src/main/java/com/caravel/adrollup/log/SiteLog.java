@@ -5,9 +5,11 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,11 @@ public final class SiteLog {
             environment.topology().getCurrentOrRetiredGroupOfNode(nodeName).name(),
             nodeName,
             environment.random().nextLong());
+  }
+
+  /** Returns the latest time that a watermark can have according to disk, or 0. Blocks. */
+  public static long readWatermarkBoundMs(Disk disk) throws IOException {
+    return WatermarkBound.readBoundMs(disk);
   }
 
   /**

@@ -12,6 +12,8 @@ import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.node.Node;
 import com.caravel.adrollup.server.setup.ClusterInitializer;
 import com.caravel.adrollup.server.setup.DrillLayout;
+import com.caravel.adrollup.transport.StateFile;
+import com.caravel.adrollup.transport.system.LocalDisk;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
@@ -19,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The commands that change max_lateness without the central nodes. */
 class LatenessChangeTest {
@@ -76,6 +80,23 @@ class LatenessChangeTest {
         DrillLayout.createTopology(original, "drill", original.getCentralNodes(), LOWERING));
     assertPreviousValueClosesPeriods(
         new ClusterInitializer(cluster.directory, null).updateSettings(LOWERING));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 48", "1000, 72"})
+  void raiseInAStoppedClusterKeepsABoundThatAdmitsCurrentEvents(long boundHours, long expectedHours)
+      throws Exception {
+    EmbeddedCluster cluster = new EmbeddedCluster(root, List.of("east"), Settings.DEFAULTS);
+    cluster.close();
+    long boundMs = System.currentTimeMillis() + Duration.ofHours(boundHours).toMillis();
+    new StateFile<>("watermark-bound", 1, Long.class)
+        .write(new LocalDisk(root.resolve("data", "east-2")), boundMs);
+
+    Topology raised =
+        new ClusterInitializer(cluster.directory).updateSettings(Map.of("max_lateness", "72h"));
+
+    assertThat(LatenessSettings.getAcceptedLatenessMs(raised.settings(), boundMs))
+        .isEqualTo(Duration.ofHours(expectedHours).toMillis());
   }
 
   private static void assertPreviousValueClosesPeriods(Topology topology) {

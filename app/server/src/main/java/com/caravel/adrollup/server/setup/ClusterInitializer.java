@@ -1,16 +1,22 @@
 package com.caravel.adrollup.server.setup;
 
+import com.caravel.adrollup.control.change.LatenessFence;
+import com.caravel.adrollup.log.SiteLog;
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.FeatureLevel;
+import com.caravel.adrollup.model.settings.LatenessSettings;
 import com.caravel.adrollup.model.settings.ManagedSettings;
 import com.caravel.adrollup.model.settings.SettingChanges;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.auth.AuthSettings;
 import com.caravel.adrollup.server.config.ConfigFiles;
 import com.caravel.adrollup.server.config.NodeConfig;
 import com.caravel.adrollup.server.config.TlsContexts;
+import com.caravel.adrollup.transport.system.LocalDisk;
 import com.nimbusds.jose.jwk.JWKSet;
 import java.io.IOException;
 import java.net.URI;
@@ -114,11 +120,38 @@ public final class ClusterInitializer {
     }
     // The current settings can have keys of an earlier release.
     new Settings(changes).validate(Features.getAllSettings());
-    Settings settings =
-        SettingChanges.applyChanges(current.settings(), changes, System.currentTimeMillis());
+    long changeTimeMs = System.currentTimeMillis();
+    if (LatenessFence.isRaise(current.settings(), changes)) {
+      long boundMs = readMaxWatermarkBoundMs(current);
+      long closedBeforeMs =
+          boundMs
+              - LatenessSettings.getAcceptedLatenessMs(current.settings(), boundMs)
+              - 2 * CommonSettings.CLOCK_TOLERANCE.toMillis();
+      // The nodes lower a bound that closes the current time, as one from fast clocks.
+      if (closedBeforeMs <= changeTimeMs) {
+        changeTimeMs = Math.max(changeTimeMs, boundMs);
+      }
+    }
+    Settings settings = SettingChanges.applyChanges(current.settings(), changes, changeTimeMs);
     Topology next = directory.signTopology(current.withSettings(settings));
     directory.writeTopology(next);
     return next;
+  }
+
+  /** Returns the highest watermark bound that a site node has stored on this machine, or 0. */
+  private long readMaxWatermarkBoundMs(Topology topology) throws IOException {
+    long boundMs = 0;
+    for (SiteGroup group : topology.groups()) {
+      for (String nodeName : group.nodes()) {
+        Path configFile = directory.getNodeConfigFile(nodeName);
+        // An interrupted addition of a group leaves nodes without a configuration.
+        if (Files.exists(configFile)) {
+          LocalDisk disk = new LocalDisk(Path.of(NodeConfig.read(configFile).dataDir()));
+          boundMs = Math.max(boundMs, SiteLog.readWatermarkBoundMs(disk));
+        }
+      }
+    }
+    return boundMs;
   }
 
   /** Writes a new or renewed certificate and key into the directory of node. */
