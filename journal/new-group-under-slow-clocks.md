@@ -7,9 +7,10 @@
 **Cause.** New nodes have no watermark bound, and the slow replicas had discarded the watermarks that would give them one.
 
 **Fix.** If two site nodes' bounds are over a minute ahead of the central clock, the command first publishes that time as `max_lateness_initial_bound`. A node without a stored bound starts from it.
+If no other site is reachable at first, the new nodes start without that time. The command waits for two nodes of an established group before it enables writes, and publishes the time then. Running nodes apply it until their group is active.
 
 **Cost.** One more topology version in that case.
 
-**Limit.** Two existing site nodes must be reachable, at feature level 2; nothing else holds the time.
+**Limit.** This needs feature level 2, and two reachable site nodes that hold the time. By reading, a group also misses a late time if all three nodes are stopped when it is published, and are then configured with the final topology.
 
-**Tests.** `CentralTimeTest.groupThatStartsEmptyWhileAllClocksAreSlowChangesNoClosedPeriod`, `LatenessFenceTest.additionUnderSlowClocksFirstRecordsTheBound`.
+**Tests.** `CentralTimeTest.groupThatStartsEmptyWhileAllClocksAreSlowChangesNoClosedPeriod` and `newGroupAppliesAnInitialBoundThatIsPublishedAfterItsStart`, `LatenessFenceTest.additionUnderSlowClocksFirstRecordsTheBound`.

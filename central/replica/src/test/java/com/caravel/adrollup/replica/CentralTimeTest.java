@@ -8,8 +8,13 @@ import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.settings.LatenessSettings;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.GroupState;
+import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.model.topology.TopologyBuilder;
 import com.caravel.adrollup.simulation.SimulatedDisk;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -118,6 +123,33 @@ class CentralTimeTest {
     setClocksBack(fixture, fixture.centralNodes, 6);
     fixture.siteNodes.forEach(fixture::startNode);
     fixture.simulation.runFor(10_000);
+
+    assertOnlyOpenPeriodsAdmitted(fixture, watermarkMs);
+  }
+
+  @Test
+  void newGroupAppliesAnInitialBoundThatIsPublishedAfterItsStart() {
+    ReplicationFixture fixture = createFixture(FeatureLevel.LATEST);
+    long watermarkMs = fixture.getWatermarkMs("central-1");
+    Topology current = fixture.simulation.getTopology();
+    SiteGroup group = current.getGroup(ReplicationFixture.SITE);
+    Topology joining =
+        new TopologyBuilder(current).putGroup(group.withState(GroupState.JOINING)).build();
+    fixture.siteNodes.forEach(name -> fixture.simulation.getMachine(name).kill());
+    fixture.siteNodes.forEach(name -> fixture.simulation.addMachine(name, joining));
+    setClocksBack(fixture, fixture.siteNodes, 6);
+    setClocksBack(fixture, fixture.centralNodes, 6);
+    fixture.siteNodes.forEach(fixture::startNode);
+    fixture.simulation.runFor(10_000);
+
+    Settings settings =
+        current.settings().with(LatenessSettings.INITIAL_BOUND.key(), Long.toString(watermarkMs));
+    Topology active = new TopologyBuilder(joining.withSettings(settings)).putGroup(group).build();
+    for (String name : fixture.siteNodes) {
+      NodeEnvironment environment = fixture.getEnvironment(name);
+      fixture.simulation.await(
+          Futures.composeOn(environment.loop(), () -> environment.topologyStore().install(active)));
+    }
 
     assertOnlyOpenPeriodsAdmitted(fixture, watermarkMs);
   }

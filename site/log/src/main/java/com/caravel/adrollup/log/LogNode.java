@@ -126,6 +126,7 @@ final class LogNode {
   /** Starts serving and catching up. Completes once the node knows whether to refuse writes. */
   CompletableFuture<Void> start() {
     heartbeats.start();
+    watermarkBound.trackInitialBound();
     // A node must start on a full disk too. Maintenance repeats a failed write.
     return identity.persistIdentity().handle((_, _) -> true).thenCompose(_ -> startServing());
   }

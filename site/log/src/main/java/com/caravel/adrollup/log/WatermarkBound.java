@@ -3,6 +3,9 @@ package com.caravel.adrollup.log;
 import com.caravel.adrollup.log.ClockReading.Agreement;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.LatenessSettings;
+import com.caravel.adrollup.model.topology.GroupState;
+import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.Futures;
@@ -51,6 +54,9 @@ final class WatermarkBound {
   /** Until a mirror arrives: an empty or old disk lacks a bound that this node's peers share. */
   private boolean adoptsPeerBounds = true;
 
+  /** Whether the previous topology version had not yet enabled writes on this node's group. */
+  private boolean isGroupNew;
+
   private CompletableFuture<Void> lastRefresh = CompletableFuture.allOf();
 
   WatermarkBound(
@@ -80,6 +86,28 @@ final class WatermarkBound {
       LOGGER.warn("Using the watermark bounds of the peers: {}", e.getMessage());
       return 0;
     }
+  }
+
+  /** Applies each initial bound that is published until this node's group accepts writes. */
+  void trackInitialBound() {
+    isGroupNew = isGroupNewIn(environment.topology());
+    applyInitialBound(environment.topology());
+    environment.topologyStore().addListener(this::applyInitialBound);
+  }
+
+  private void applyInitialBound(Topology topology) {
+    long initialBoundMs = topology.settings().get(LatenessSettings.INITIAL_BOUND);
+    if (isGroupNew && initialBoundMs > environment.clock().getWallTimeMs()) {
+      raiseBound(initialBoundMs);
+    }
+    isGroupNew = isGroupNewIn(topology);
+  }
+
+  private boolean isGroupNewIn(Topology topology) {
+    return topology.groups().stream()
+        .filter(group -> group.nodes().contains(environment.nodeName()))
+        .map(SiteGroup::state)
+        .anyMatch(state -> state == GroupState.PROVISIONING || state == GroupState.JOINING);
   }
 
   long getOwnBoundMs() {
