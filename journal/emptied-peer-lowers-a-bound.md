@@ -12,4 +12,4 @@
 
 **Limit.** While the only node with the bound is unreachable, its peers accept events by their slow clocks. They have the inputs of a group with correct clocks and one stopped node, which must accept them.
 
-**Test.** `CentralTimeTest.peerWithAnEmptyDiskLowersNoBoundWhileAllClocksAreSlow`.
+**Test.** `CentralTimeTest.peerWithAnEmptyDiskLowersNoBoundWhileAllClocksAreSlow`. `emptiedAndLaggingNodesChangeNoClosedPeriodWhileAllClocksAreSlow` shows the limit, and is expected to fail.

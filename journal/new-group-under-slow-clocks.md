@@ -11,6 +11,6 @@ If no other site is reachable at first, the new nodes start without that time. T
 
 **Cost.** One more topology version in that case.
 
-**Limit.** This needs feature level 2, and two reachable site nodes that hold the time. By reading, a group also misses a late time if all three nodes are stopped when it is published, and are then configured with the final topology.
+**Limit.** This needs feature level 2, and two reachable site nodes that hold the time. A group also misses a late time if all three nodes are stopped when it is published, and are then configured with the final topology. Such nodes cannot be distinguished from established ones, which must not return to a recorded time of clocks that were fast.
 
-**Tests.** `CentralTimeTest.groupThatStartsEmptyWhileAllClocksAreSlowChangesNoClosedPeriod` and `newGroupAppliesAnInitialBoundThatIsPublishedAfterItsStart`, `LatenessFenceTest.additionUnderSlowClocksFirstRecordsTheBound`.
+**Tests.** `CentralTimeTest.groupThatStartsEmptyWhileAllClocksAreSlowChangesNoClosedPeriod` and `newGroupAppliesAnInitialBoundThatIsPublishedAfterItsStart`, `LatenessFenceTest.additionUnderSlowClocksFirstRecordsTheBound`. The variant with a stopped group is expected to fail.

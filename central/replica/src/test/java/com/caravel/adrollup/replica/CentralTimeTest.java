@@ -129,6 +129,18 @@ class CentralTimeTest {
 
   @Test
   void newGroupAppliesAnInitialBoundThatIsPublishedAfterItsStart() {
+    assertLateInitialBoundApplied(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A node that starts in an active group with a stored bound ignores the initial bound",
+      withExceptions = AssertionError.class)
+  void newGroupAppliesAnInitialBoundThatIsPublishedWhileItIsStopped() {
+    assertLateInitialBoundApplied(true);
+  }
+
+  private static void assertLateInitialBoundApplied(boolean isGroupStopped) {
     ReplicationFixture fixture = createFixture(FeatureLevel.LATEST);
     long watermarkMs = fixture.getWatermarkMs("central-1");
     Topology current = fixture.simulation.getTopology();
@@ -146,6 +158,14 @@ class CentralTimeTest {
         current.settings().with(LatenessSettings.INITIAL_BOUND.key(), Long.toString(watermarkMs));
     Topology active = new TopologyBuilder(joining.withSettings(settings)).putGroup(group).build();
     for (String name : fixture.siteNodes) {
+      if (isGroupStopped) {
+        fixture.simulation.getMachine(name).kill();
+        SimulatedDisk disk = fixture.simulation.getMachine(name).getDisk().copy();
+        fixture.simulation.addMachine(name, active).replaceDisk(disk);
+        setClocksBack(fixture, List.of(name), 6);
+        fixture.startNode(name);
+        continue;
+      }
       NodeEnvironment environment = fixture.getEnvironment(name);
       fixture.simulation.await(
           Futures.composeOn(environment.loop(), () -> environment.topologyStore().install(active)));
@@ -157,9 +177,30 @@ class CentralTimeTest {
   @Test
   void peerWithAnEmptyDiskLowersNoBoundWhileAllClocksAreSlow() {
     ReplicationFixture fixture = createFixture(FeatureLevel.LATEST);
-    String intactNode = fixture.siteNodes.get(0);
-    String emptiedNode = fixture.siteNodes.get(1);
-    String laggingNode = fixture.siteNodes.get(2);
+    long watermarkMs = replaceDiskUnderSlowClocks(fixture, fixture.siteNodes);
+    fixture.setPaused(fixture.siteNodes.getFirst(), false);
+    fixture.simulation.runFor(30_000);
+
+    assertOnlyOpenPeriodsAdmitted(fixture, watermarkMs);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The only node that has the watermark bound is unreachable",
+      withExceptions = AssertionError.class)
+  void emptiedAndLaggingNodesChangeNoClosedPeriodWhileAllClocksAreSlow() {
+    ReplicationFixture fixture = createFixture(FeatureLevel.LATEST);
+    long watermarkMs = replaceDiskUnderSlowClocks(fixture, fixture.siteNodes.reversed());
+
+    assertOnlyOpenPeriodsAdmitted(fixture, watermarkMs);
+  }
+
+  /** Returns a watermark that only the first of nodeNames knows. That node stays paused. */
+  private static long replaceDiskUnderSlowClocks(
+      ReplicationFixture fixture, List<String> nodeNames) {
+    String intactNode = nodeNames.get(0);
+    String emptiedNode = nodeNames.get(1);
+    String laggingNode = nodeNames.get(2);
     fixture.setPaused(laggingNode, true);
     fixture.simulation.skipTime(6 * HOUR_MS);
     fixture.awaitConvergence(60_000);
@@ -175,10 +216,7 @@ class CentralTimeTest {
     fixture.startNode(emptiedNode);
     // A mirror reaches emptiedNode before intactNode can report its bound.
     fixture.simulation.runFor(8_000);
-    fixture.setPaused(intactNode, false);
-    fixture.simulation.runFor(30_000);
-
-    assertOnlyOpenPeriodsAdmitted(fixture, watermarkMs);
+    return watermarkMs;
   }
 
   private static ReplicationFixture createFixture(int featureLevel) {
