@@ -8,8 +8,13 @@ import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.settings.LatenessSettings;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.GroupState;
+import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.model.topology.TopologyBuilder;
 import com.caravel.adrollup.simulation.SimulatedDisk;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -123,14 +128,79 @@ class CentralTimeTest {
   }
 
   @Test
+  void newGroupAppliesAnInitialBoundThatIsPublishedAfterItsStart() {
+    assertLateInitialBoundApplied(false);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "A node lowers its watermark bound after the only peer that shared it loses its disk",
+      value = "A node that starts in an active group with a stored bound ignores the initial bound",
       withExceptions = AssertionError.class)
+  void newGroupAppliesAnInitialBoundThatIsPublishedWhileItIsStopped() {
+    assertLateInitialBoundApplied(true);
+  }
+
+  private static void assertLateInitialBoundApplied(boolean isGroupStopped) {
+    ReplicationFixture fixture = createFixture(FeatureLevel.LATEST);
+    long watermarkMs = fixture.getWatermarkMs("central-1");
+    Topology current = fixture.simulation.getTopology();
+    SiteGroup group = current.getGroup(ReplicationFixture.SITE);
+    Topology joining =
+        new TopologyBuilder(current).putGroup(group.withState(GroupState.JOINING)).build();
+    fixture.siteNodes.forEach(name -> fixture.simulation.getMachine(name).kill());
+    fixture.siteNodes.forEach(name -> fixture.simulation.addMachine(name, joining));
+    setClocksBack(fixture, fixture.siteNodes, 6);
+    setClocksBack(fixture, fixture.centralNodes, 6);
+    fixture.siteNodes.forEach(fixture::startNode);
+    fixture.simulation.runFor(10_000);
+
+    Settings settings =
+        current.settings().with(LatenessSettings.INITIAL_BOUND.key(), Long.toString(watermarkMs));
+    Topology active = new TopologyBuilder(joining.withSettings(settings)).putGroup(group).build();
+    for (String name : fixture.siteNodes) {
+      if (isGroupStopped) {
+        fixture.simulation.getMachine(name).kill();
+        SimulatedDisk disk = fixture.simulation.getMachine(name).getDisk().copy();
+        fixture.simulation.addMachine(name, active).replaceDisk(disk);
+        setClocksBack(fixture, List.of(name), 6);
+        fixture.startNode(name);
+        continue;
+      }
+      NodeEnvironment environment = fixture.getEnvironment(name);
+      fixture.simulation.await(
+          Futures.composeOn(environment.loop(), () -> environment.topologyStore().install(active)));
+    }
+
+    assertOnlyOpenPeriodsAdmitted(fixture, watermarkMs);
+  }
+
+  @Test
   void peerWithAnEmptyDiskLowersNoBoundWhileAllClocksAreSlow() {
     ReplicationFixture fixture = createFixture(FeatureLevel.LATEST);
-    String intactNode = fixture.siteNodes.get(0);
-    String emptiedNode = fixture.siteNodes.get(1);
-    String laggingNode = fixture.siteNodes.get(2);
+    long watermarkMs = replaceDiskUnderSlowClocks(fixture, fixture.siteNodes);
+    fixture.setPaused(fixture.siteNodes.getFirst(), false);
+    fixture.simulation.runFor(30_000);
+
+    assertOnlyOpenPeriodsAdmitted(fixture, watermarkMs);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The only node that has the watermark bound is unreachable",
+      withExceptions = AssertionError.class)
+  void emptiedAndLaggingNodesChangeNoClosedPeriodWhileAllClocksAreSlow() {
+    ReplicationFixture fixture = createFixture(FeatureLevel.LATEST);
+    long watermarkMs = replaceDiskUnderSlowClocks(fixture, fixture.siteNodes.reversed());
+
+    assertOnlyOpenPeriodsAdmitted(fixture, watermarkMs);
+  }
+
+  /** Returns a watermark that only the first of nodeNames knows. That node stays paused. */
+  private static long replaceDiskUnderSlowClocks(
+      ReplicationFixture fixture, List<String> nodeNames) {
+    String intactNode = nodeNames.get(0);
+    String emptiedNode = nodeNames.get(1);
+    String laggingNode = nodeNames.get(2);
     fixture.setPaused(laggingNode, true);
     fixture.simulation.skipTime(6 * HOUR_MS);
     fixture.awaitConvergence(60_000);
@@ -146,10 +216,7 @@ class CentralTimeTest {
     fixture.startNode(emptiedNode);
     // A mirror reaches emptiedNode before intactNode can report its bound.
     fixture.simulation.runFor(8_000);
-    fixture.setPaused(intactNode, false);
-    fixture.simulation.runFor(30_000);
-
-    assertOnlyOpenPeriodsAdmitted(fixture, watermarkMs);
+    return watermarkMs;
   }
 
   private static ReplicationFixture createFixture(int featureLevel) {
