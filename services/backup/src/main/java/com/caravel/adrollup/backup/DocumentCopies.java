@@ -120,7 +120,10 @@ public final class DocumentCopies {
     return "%s/%s-%016x".formatted(getDirectory(lineage), id, token);
   }
 
-  /** Deletes the lineage's copies of each revision of which it has a successor. */
+  /**
+   * Deletes the lineage's copies of each revision of which it has a successor, and the obsolete
+   * {@link AbandonedCopies}.
+   */
   static void deleteSuperseded(ClusterStorage storage) throws IOException {
     ObjectStorage objects = storage.openBackups().storage();
     Map<String, DocumentId> idsByKey = listCopies(objects, storage.getLineage());
@@ -132,6 +135,7 @@ public final class DocumentCopies {
         objects.deleteObject(copy.getKey());
       }
     }
+    AbandonedCopies.deleteObsoleteCopies(storage);
   }
 
   /** Returns the revisions that lineage has copied, by the keys of their objects. */

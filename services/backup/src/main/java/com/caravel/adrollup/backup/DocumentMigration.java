@@ -1,7 +1,7 @@
 package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.metadata.DocumentId;
-import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.metadata.Ledger;
 import com.caravel.adrollup.model.settings.BackupUrlHistory;
 import com.caravel.adrollup.transport.ObjectStorage;
 import java.io.IOException;
@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,17 +140,22 @@ public final class DocumentMigration {
     }
   }
 
-  /** Returns the missing entries from the first one on that lacks its predecessor or statement. */
+  /**
+   * Returns the missing entries from the first one on that is abandoned, or lacks its predecessor
+   * or statement.
+   */
   private List<DocumentId> listIncompleteEntries(StoredDocuments stored) throws IOException {
     List<DocumentId> ids = stored.listNewest();
-    Set<String> digests = ids.stream().map(DocumentId::digest).collect(Collectors.toSet());
+    Set<String> digests = new HashSet<>(Set.of(Ledger.NO_OP_ID));
+    ids.forEach(id -> digests.add(id.digest()));
     List<DocumentId> entries = ids.stream().filter(DocumentCopies::isLedgerEntry).toList();
+    List<DocumentId> abandonedEntries = Ledger.selectAbandoned(entries);
     int completeCount = 0;
     for (DocumentId entry : entries) {
       if (!presentIds.contains(entry)
           && (Integer.parseInt(entry.name()) != completeCount + 1
-              || !digests.contains(
-                  Json.MAPPER.readTree(stored.readContent(entry)).path("id").asText()))) {
+              || abandonedEntries.contains(entry)
+              || !digests.contains(stored.readStatementId(entry)))) {
         break;
       }
       completeCount++;

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.metadata.DocumentId;
-import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.metadata.Ledger;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -75,8 +75,8 @@ final class DocumentVerifier {
       }
       expectedSequence = sequence + 1;
       try {
-        String statementId = Json.MAPPER.readTree(stored.readContent(id)).path("id").asText();
-        if (!names.contains(statementId)) {
+        String statementId = stored.readStatementId(id);
+        if (!statementId.equals(Ledger.NO_OP_ID) && !names.contains(statementId)) {
           problems.add("The statement with id=%s is missing".formatted(statementId));
         }
       } catch (IOException e) {

@@ -2,6 +2,7 @@ package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.Ledger;
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
 import java.io.IOException;
@@ -105,6 +106,11 @@ final class StoredDocuments {
       }
     }
     throw new IOException("document=%s has no readable copy: %s".formatted(id, failures));
+  }
+
+  /** Returns the id of the statement to which a listed ledger entry refers. */
+  String readStatementId(DocumentId entry) throws IOException {
+    return Json.MAPPER.readTree(readContent(entry)).path("id").asText();
   }
 
   private void addObject(String key, DocumentId id) {

@@ -8,6 +8,7 @@ import com.caravel.adrollup.transport.Disk;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ public final class StatementDowngrade {
    */
   public static List<String> writeStatements(Disk disk, List<DocumentId> ids) throws IOException {
     Set<String> validIds = new LinkedHashSet<>();
+    Set<String> seenIds = new HashSet<>(Set.of(Ledger.NO_OP_ID));
     List<String> warnings = new ArrayList<>();
     Set<String> version1Ids =
         ids.stream()
@@ -38,6 +40,9 @@ public final class StatementDowngrade {
         var entry =
             Json.MAPPER.readValue(
                 disk.readAll(DocumentStore.getPath(id)), StatementStore.LedgerEntry.class);
+        if (!seenIds.add(entry.id())) {
+          continue;
+        }
         validIds.remove(entry.period().replaces());
         validIds.add(entry.id());
         if (version1Ids.contains(entry.period().replaces())) {

@@ -317,6 +317,9 @@ public final class StatementStore implements StatementSource {
   }
 
   private static void addSummary(LedgerEntry entry, Map<String, StatementSummary> summariesById) {
+    if (entry.id().equals(Ledger.NO_OP_ID)) {
+      return;
+    }
     summariesById.put(
         entry.id(), new StatementSummary(entry.id(), entry.period(), entry.createdAt(), null));
     if (entry.period().replaces() != null) {

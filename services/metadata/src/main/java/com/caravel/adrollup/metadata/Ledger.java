@@ -32,6 +32,17 @@ public final class Ledger {
   /** Immutable copies of entries that another lineage has replaced, named SEQUENCE-DIGEST. */
   public static final String DISPLACED_KIND = "displaced-ledger";
 
+  /** The id in the entry that fences an empty ledger. No statement has it. */
+  public static final String NO_OP_ID = "none";
+
+  /** Release 0.2.0 reads every entry as a statement, so this one is empty and replaces itself. */
+  private static final String NO_OP_ENTRY =
+      """
+      {"format_version":1,"id":"%1$s","created_at":"%2$s",\
+      "period":{"from":"%2$s","to":"%2$s","time_zone":"UTC","replaces":"%1$s"}}\
+      """
+          .formatted(NO_OP_ID, "1970-01-01T00:00:00Z");
+
   private static final int DISPLACED_NAME_DIGEST_LENGTH = 32;
 
   /** All entries, oldest first, as they were under topology. */
@@ -151,15 +162,16 @@ public final class Ledger {
   }
 
   /**
-   * Ensures that no append that began under an older topology adds an entry after this call, unless
-   * the ledger is empty. It repeats the last entry, which takes the sequence number of a pending
-   * vote or completes that vote. Readers must treat the repetition as a no-op.
+   * Ensures that no append that began under an older topology adds an entry after this call. It
+   * repeats the last entry, or appends one with {@link #NO_OP_ID} to an empty ledger. That takes
+   * the sequence number of a pending vote or completes that vote. Readers must treat both as
+   * no-ops.
    */
   public void fenceOlderAppends() throws IOException, InterruptedException {
     Snapshot snapshot = takeSnapshot();
-    while (!snapshot.entries().isEmpty()
-        && fencedTopologyVersion != snapshot.topology().version()) {
-      if (appendEntry(snapshot, snapshot.entries().getLast())) {
+    while (fencedTopologyVersion != snapshot.topology().version()) {
+      List<String> entries = snapshot.entries();
+      if (appendEntry(snapshot, entries.isEmpty() ? NO_OP_ENTRY : entries.getLast())) {
         fencedTopologyVersion = snapshot.topology().version();
         return;
       }

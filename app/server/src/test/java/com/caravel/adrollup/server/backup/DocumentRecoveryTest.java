@@ -16,6 +16,7 @@ import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.auth.Scope;
@@ -277,6 +278,21 @@ class DocumentRecoveryTest {
   }
 
   @Test
+  void purgeBeforeTheFirstStatementLeavesAValidBackup() throws Exception {
+    cluster.installSetting(RetentionSettings.PURGING_ADVERTISERS.key(), "1");
+    fetchJson("/v1/unbilled?advertiser=1", null);
+    cluster.installSetting(RetentionSettings.PURGING_ADVERTISERS.key(), "");
+    assertThat(createBackup(cluster, "central-1").requestError()).isNull();
+    String id = createStatement(2);
+
+    BackupRepository repository = BackupRepository.open(storage.toString());
+    assertThat(verifyBackups(repository, repository.listBackups())).isEmpty();
+    destroyCentralNodes(cluster);
+    restoreCluster();
+    assertThat(fetchJson(STATEMENTS, null).findValuesAsText("id")).containsExactly(id);
+  }
+
+  @Test
   void abandonedLedgerEntryIsCopiedOnlyAsDisplaced() throws Exception {
     storeRepeatedEntries();
 
@@ -287,9 +303,6 @@ class DocumentRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A copy that precedes the takeover remains, and release 0.2.0 reads it",
-      withExceptions = AssertionError.class)
   void earlierCopyOfAnAbandonedLedgerEntryIsDeleted() throws Exception {
     storeRepeatedEntries();
     fetchJson("/v1/catalog", createCatalog("Old"));
@@ -297,6 +310,42 @@ class DocumentRecoveryTest {
     abandonThirdEntry();
 
     assertThat(listCopies("ledger.0000000003")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a backup deletes a copy that precedes the takeover",
+      withExceptions = AssertionError.class)
+  void earlierCopyOfAnAbandonedLedgerEntryIsDeletedWithoutABackup() throws Exception {
+    storeRepeatedEntries();
+    fetchJson("/v1/catalog", createCatalog("Old"));
+
+    repeatFirstEntry("0000000002", LineageSettings.VERSIONS_PER_LINEAGE);
+    fetchJson("/v1/catalog", createCatalog("New"));
+
+    assertThat(listCopies("ledger.0000000003")).isEmpty();
+  }
+
+  @Test
+  void earlierCopyOfAnAbandonedStatementRemainsUntilItIsCancelled() throws Exception {
+    createStatement(1);
+    String id = createStatement(2);
+    repeatFirstEntry("0000000001", LineageSettings.VERSIONS_PER_LINEAGE);
+
+    assertThat(createBackup(cluster, "central-1").requestError()).isNull();
+    assertThat(listCopies("ledger.0000000002")).isNotEmpty();
+
+    getDocuments()
+        .putDocument(
+            "statement-cancellation",
+            id,
+            0,
+            Json.toBytes(Map.of("format_version", 1, "replaced_by", LOST_ID)));
+    assertThat(createBackup(cluster, "central-1").requestError()).isNull();
+    assertThat(listCopies("ledger.0000000002")).isEmpty();
+    assertThat(listCopies("displaced-ledger.0000000002")).isNotEmpty();
+    BackupRepository repository = BackupRepository.open(storage.toString());
+    assertThat(verifyBackups(repository, repository.listBackups())).isEmpty();
   }
 
   /** Stores a statement, and repeats its entry as two purges would. */

@@ -15,6 +15,7 @@ import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.billing.BillingCluster;
@@ -23,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -93,6 +95,25 @@ class FirstReleaseRollbackTest {
     String successorId = storeVersion1Statement("2026-04-01", "2026-05-01", copy.digest());
 
     assertThat(listValidIds()).containsExactly(copy.digest(), successorId);
+  }
+
+  @Test
+  void downgradeSkipsNoOpAndRepeatedLedgerEntries() throws Exception {
+    cluster.installSetting(RetentionSettings.PURGING_ADVERTISERS.key(), "1");
+    cluster.fetchJson("central-1", "/v1/unbilled?advertiser=1", null);
+    cluster.installSetting(RetentionSettings.PURGING_ADVERTISERS.key(), "");
+    String replacedId = cluster.fetchJson("central-1", STATEMENTS, MARCH).get("id").asText();
+    byte[] entry =
+        getDocuments().readLocalContent(getDocuments().listCompletely("ledger").getLast());
+    var request = Map.of("from", "2026-03-01", "to", "2026-03-20", "replaces", replacedId);
+    String id = cluster.fetchJson("central-1", STATEMENTS, request).get("id").asText();
+    getDocuments().putDocument("ledger", "0000000004", 1, Objects.requireNonNull(entry));
+    assertThat(createBackup(cluster, "central-1").requestError()).isNull();
+    CENTRAL_NODES.forEach(cluster.nodes::stopNode);
+
+    assertThat(downgradeStatements()).isEmpty();
+
+    assertThat(listDocuments("statement.")).singleElement().asString().contains(id);
   }
 
   @Test

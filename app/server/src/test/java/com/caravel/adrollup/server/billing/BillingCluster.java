@@ -153,7 +153,7 @@ public final class BillingCluster implements AutoCloseable {
   }
 
   /** Gives every node a topology in which key has value, so that none installs it mid-request. */
-  void installSetting(String key, String value) throws InterruptedException {
+  public void installSetting(String key, String value) throws InterruptedException {
     installTopology(current -> current.withSettings(current.settings().with(key, value)));
   }
 

@@ -35,7 +35,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The checks before a statement or a deletion must see every acknowledged event. */
 class DeletionGateTest {
@@ -131,11 +130,24 @@ class DeletionGateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An empty ledger has no entry to repeat",
-      withExceptions = AssertionError.class)
   void pendingFirstLedgerVoteIsDecidedBeforeAPurge(@TempDir Path root) throws Exception {
     assertPendingVoteIsDecided(root, 0);
+  }
+
+  @Test
+  void firstAppendThatBeganBeforeAPurgeAddsNoEntry(@TempDir Path root) throws Exception {
+    try (BillingCluster cluster = new BillingCluster(root)) {
+      cluster.installSetting(RetentionSettings.PURGING_ADVERTISERS.key(), "7");
+      cluster.fetchJson("central-2", "/v1/unbilled?advertiser=7", null);
+      cluster.installSetting(RetentionSettings.PURGING_ADVERTISERS.key(), "");
+
+      assertThat(chooseEntry(cluster, 1, "delayed")).isNotEqualTo("delayed");
+
+      Map<String, String> request = Map.of("from", "2026-03-01", "to", "2026-04-01");
+      String id = cluster.fetchJson("central-1", "/v1/statements", request).get("id").asText();
+      assertThat(cluster.fetchJson("central-2", "/v1/statements", null).findValuesAsText("id"))
+          .containsExactly(id);
+    }
   }
 
   @Test
@@ -182,7 +194,6 @@ class DeletionGateTest {
   /** Leaves the vote after entryCount entries as a coordinator does that is killed during it. */
   private static void assertPendingVoteIsDecided(Path root, int entryCount) throws Exception {
     try (BillingCluster cluster = new BillingCluster(root)) {
-      NodeEnvironment central = cluster.nodes.getContext("central-1").getEnvironment();
       DocumentStore documents =
           cluster.nodes.getContext("central-1").getComponent(DocumentStore.class);
       for (int index = 0; index < entryCount; index++) {
@@ -219,16 +230,7 @@ class DeletionGateTest {
                   "2026-04-02T00:00:00Z",
                   "period",
                   period));
-      Futures.await(
-          Futures.composeOn(
-              central.loop(),
-              () ->
-                  new PaxosProposer(central, new PaxosProtocol("ledger"))
-                      .chooseValue(
-                          PaxosProtocol.getAcceptors(central.topology()),
-                          entryCount + 1L,
-                          entry,
-                          String.class)));
+      chooseEntry(cluster, entryCount + 1L, entry);
 
       cluster.installSetting(RetentionSettings.PURGING_ADVERTISERS.key(), "7");
       cluster.fetchJson("central-2", "/v1/unbilled?advertiser=7", null);
@@ -237,6 +239,21 @@ class DeletionGateTest {
           .hasSize(entryCount + 1)
           .contains(id);
     }
+  }
+
+  private static String chooseEntry(BillingCluster cluster, long sequence, String entry)
+      throws Exception {
+    NodeEnvironment central = cluster.nodes.getContext("central-1").getEnvironment();
+    return Futures.await(
+        Futures.composeOn(
+            central.loop(),
+            () ->
+                new PaxosProposer(central, new PaxosProtocol("ledger"))
+                    .chooseValue(
+                        PaxosProtocol.getAcceptors(central.topology()),
+                        sequence,
+                        entry,
+                        String.class)));
   }
 
   private static JsonNode createApril(BillingCluster cluster, String marchId) throws Exception {
