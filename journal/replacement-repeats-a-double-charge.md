@@ -26,5 +26,5 @@ So replacing one gets `statement_conflict` if the other chain has adjusted one o
 
 **Tests.** The replacement cases of `ChainOwnershipTest`. `BillingModelTest` had expected case 1. It now allows only the excess in valid statements of 0.2.0, and also replaces them after deletions.
 
-Its seed 6172 with different bounds fails an intermediate check, which is too strict. One chain's statement of 0.2.0 billed 116, the other chain refunded it, and the first statement was then replaced.
-The net is -116 until the refunding chain's next statement. `/v1/unbilled` lists the 116 meanwhile, and the final checks pass.
+Its seed 6172 with different bounds failed an intermediate check, and the model was wrong. One chain's statement of 0.2.0 billed 116, the other chain refunded it after a void, and the first statement was then replaced.
+The net is -116 until the next statement of the refunding chain, which alone adjusts that overlap. For such a charge, the check now requires `/v1/unbilled` to list the difference. The final checks are unchanged, and the seed is a test of its own.

@@ -69,6 +69,14 @@ class BillingModelTest {
     }
   }
 
+  @Test
+  void reversesTheRefundOfACostThatOnlyAReplacedStatementBilled() {
+    int seed = 6172;
+    Run run = new Run(seed, new TreeMap<>());
+    run.hasDifferentStoredBounds = true;
+    executeRun(run, seed);
+  }
+
   private static void executeRun(Run run, int seed) {
     try {
       run.executeSteps();
@@ -119,6 +127,9 @@ class BillingModelTest {
 
     /** The charges that were discarded, or were deleted before any chain had reached them. */
     private final Set<Integer> exemptIndexes = new HashSet<>();
+
+    /** The charges of a replaced statement of release 0.2.0 that another chain had refunded. */
+    private final Set<Integer> refundedIndexes = new HashSet<>();
 
     private long discardedBeforeMs = Long.MIN_VALUE;
     private int rawFloorDay = -1;
@@ -342,9 +353,26 @@ class BillingModelTest {
       if (replaces && chain.storedIds.remove(chain.lastId)) {
         recordOutcome("stored statement replaced", "");
         chain.replacedStoredId = chain.lastId;
+        recordForeignRefunds(chain);
         computeDuplicateCosts();
       }
       recordStatement(chain, from, to, id);
+    }
+
+    private void recordForeignRefunds(Chain chain) {
+      List<Long> replacedCosts =
+          billing.listBilledCosts(List.of(Objects.requireNonNull(chain.replacedStoredId)));
+      for (Chain other : chains) {
+        for (String id = other.lastId;
+            id != null && !other.storedIds.contains(id) && !id.equals(chain.replacedStoredId);
+            id = billing.getStatement(id).period().previous()) {
+          billing.getStatement(id).adjustments().stream()
+              .filter(row -> row.costMicros().signum() < 0)
+              .map(row -> (int) row.campaign())
+              .filter(index -> replacedCosts.get(index) > 0)
+              .forEach(refundedIndexes::add);
+        }
+      }
     }
 
     private void recordStatement(Chain chain, String from, String to, String id) {
@@ -480,8 +508,9 @@ class BillingModelTest {
     }
 
     /**
-     * Returns the unbilled cost of a charge that replaced statements of both chains had billed, and
-     * else 0. The second replacement can leave a part of it to the other chain's next statement.
+     * Returns the unbilled cost of a charge that replaced statements of both chains had billed or
+     * that is in refundedIndexes, and else 0. The replacement can leave a part of it to the other
+     * chain's next statement.
      */
     private long computeDeferredCost(int index) throws Exception {
       long replacedCount =
@@ -489,7 +518,7 @@ class BillingModelTest {
               .flatMap(chain -> Stream.ofNullable(chain.replacedStoredId))
               .filter(id -> billing.listBilledCosts(List.of(id)).get(index) != 0)
               .count();
-      return replacedCount < 2
+      return replacedCount < 2 && !refundedIndexes.contains(index)
           ? 0
           : billing.assessPurge(billing.charges.get(index).advertiser()).rows().stream()
               .filter(row -> row.campaign() == index)
