@@ -24,3 +24,8 @@ or its response carries the floor to the writer, which then refuses the request.
 
 **In the simulator.** Its writers ignore the fence, so they save expired events while a floor is published. Of 400 seeds with `--tiers`, 10 fail; the five whose messages were read fail because the comparison marks a day as damaged.
 All 400 pass if the writers refuse such events. The writers and the invariant are unchanged, and `TierRunTest.replicasNeedNoRepairAfterAnExpiryUnderWrites` is expected to fail until the divergence is prevented.
+It publishes floors by the command's steps, but neither checks for unbilled amounts nor removes the fence after a refusal.
+
+**Failed attempt.** Under the fence, replicas deferred each batch with expiring events. If the shards lacked batches that the sites had listed, an additional topology version let the replicas fold exactly those.
+Then 12 of the 400 seeds failed, all by not converging. Deferred batches hold their site's watermark and log release, and an interrupted command leaves the fence in place.
+By reading, the check for unbilled amounts would also wait for the deferred batches, and so refuse a valid expiry.
