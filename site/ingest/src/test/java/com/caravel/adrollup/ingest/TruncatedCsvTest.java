@@ -69,8 +69,13 @@ class TruncatedCsvTest {
       throws IOException {
     ReadOptions options = createOptions(quoting);
     String text = createText(column, cell, 2);
+    // Under a header with spaces, a row with spaces and an extra cell is rejected.
+    int start = cell.endsWith(",") ? text.indexOf('\n') : 0;
+    String otherText =
+        text.substring(0, start)
+            + text.substring(start).replace(",", quoting.equals("backslash") ? ";" : ", ");
     for (String variant :
-        Stream.of(text, text.replace(",", quoting.equals("backslash") ? ";" : ", "))
+        Stream.of(text, otherText)
             .flatMap(lfText -> Stream.of("\n", "\r\n", "\r").map(end -> lfText.replace("\n", end)))
             .toList()) {
       byte[] content = variant.getBytes(UTF_8);
