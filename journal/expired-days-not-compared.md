@@ -18,4 +18,4 @@ While only two replicas answer and they differ, statements of that day wait. A r
 **Not fixed.** If all three replicas differ, the run reports it and statements are refused until one replica is replaced. Rollups name no events, so nothing shows which is right, and an automatic choice could delete the only correct copy.
 For the same reason, two replicas with one error outvote a correct one.
 
-**Tests.** `ExpiredDayVerifierTest`, `ExpiredDayReconciliationTest`.
+**Tests.** `ExpiredDayVerifierTest`, `ExpiredDayReconciliationTest`. `threeDifferentReplicasConverge` and `correctMinorityKeepsItsDay` are expected to fail.

@@ -11,4 +11,4 @@ Dropping all watermarks was rejected: a site that is cut off after a disaster wo
 
 **Cost.** One request for each restore. If the storage's clock is slow, a restored shard or a drill has no watermark until it reaches the sites.
 
-**Test.** `DocumentRecoveryTest.restoreDropsOnlyWatermarksThatAreAheadOfTheStorage`.
+**Test.** `DocumentRecoveryTest.restoreDropsOnlyWatermarksThatAreAheadOfTheStorage`. `restoreFromACopyDropsTheWatermarksOfFastClocks` is expected to fail.

@@ -14,4 +14,4 @@ A node of 0.2.0 still answers 500, and creates no statement. Sending it the fiel
 
 **Cost.** None.
 
-**Tests.** `ReplicaProtocolTest`, and `SecondReleaseTest.statementIsRefusedUntilTheLastReplicaIsUpgraded`.
+**Tests.** `ReplicaProtocolTest`, and `SecondReleaseTest.statementIsRefusedUntilTheLastReplicaIsUpgraded`. The remaining 500 comes from the code of 0.2.0, so no test of this source can show it.

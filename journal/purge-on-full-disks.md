@@ -16,4 +16,4 @@ A dictionary or an expired day's rollups that exceed the reserves, and archived 
 
 **Cost.** One segment's size on each central disk. Reports scan rows until the cubes are rebuilt; that was not measured.
 
-**Tests.** In `FullDiskTest`: `purgeFreesSpaceForAFlushThatFails` and `purgeRemovesDictionaryValuesFromAFullDisk`. `purgeNeedsNoReserve` is expected to fail.
+**Tests.** In `FullDiskTest`: `purgeFreesSpaceForAFlushThatFails` and `purgeRemovesDictionaryValuesFromAFullDisk`. `purgeNeedsNoReserve` and `ArchiveTest.purgeOfArchivedDaysNeedsNoFreeSpace` are expected to fail.

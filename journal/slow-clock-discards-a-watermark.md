@@ -24,4 +24,4 @@ only if that reading is ahead of its own clock too. The replica retracts the fin
 **Open.** The watermark is still discarded if two clocks of the shard are slow at once, or if one goes back to before the watermark and stays there until the reboot. Answers are then refused or `partial`, never wrong.
 Each replica has the same inputs as when all clocks were fast, these were corrected first, and the others during the reboot. There the watermark is false, so no rule is right for both.
 
-**Test.** `WatermarkAgeTest`. `shardRebootWhileOneClockIsBeforeTheWatermarkKeepsIt` is expected to fail.
+**Test.** `WatermarkAgeTest`. `shardRebootWhileOneClockIsBeforeTheWatermarkKeepsIt` and `shardRebootAfterTwoSlowClocksKeepsTheWatermark` are expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** Responses could take 9% of the heap instead of 6%, and [now 12%](large-bodies-exclude-others.md). Below a heap of about 2 GB, Parquet row groups are smaller. Two callers together can still fill the memory.
 
-**Test.** `LargeResponseTest.callerThatFillsTheBudgetLeavesHalfOfItToOthers`.
+**Test.** `LargeResponseTest.callerThatFillsTheBudgetLeavesHalfOfItToOthers`. `twoCallersLeaveMemoryToAThird` is expected to fail.

@@ -97,6 +97,18 @@ class ExpiredDayVerifierTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Rollups name no events, so only a majority shows which are correct",
+      withExceptions = AssertionError.class)
+  void correctMinorityKeepsItsDay() {
+    foldEvents(0, List.of(createEvent(0).build(), createEvent(1).build()));
+    foldEvents(1, List.of(createEvent(0).build()));
+    foldEvents(2, List.of(createEvent(0).build()));
+
+    assertThat(expireDay()).doesNotContain(0);
+  }
+
+  @Test
   void noReplicaIsVerifiedOrReplacedWithoutAMajority() {
     foldDifferentEvents();
 

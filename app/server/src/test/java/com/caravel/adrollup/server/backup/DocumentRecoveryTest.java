@@ -104,9 +104,21 @@ class DocumentRecoveryTest {
                     .isOne());
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A copy of a manifest has a new modification time",
+      withExceptions = AssertionError.class)
+  void restoreFromACopyDropsTheWatermarksOfFastClocks() throws Exception {
+    assertWatermarksAfterRestore(3_600_000, /* isCopy= */ true);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {0, 3_600_000})
   void restoreDropsOnlyWatermarksThatAreAheadOfTheStorage(long clockOffsetMs) throws Exception {
+    assertWatermarksAfterRestore(clockOffsetMs, /* isCopy= */ false);
+  }
+
+  private void assertWatermarksAfterRestore(long clockOffsetMs, boolean isCopy) throws Exception {
     // The statement waits for a watermark, which the flush of the next events stores.
     fetchJson(STATEMENTS, MARCH);
     sendEvents(cluster, 10, 20);
@@ -117,6 +129,9 @@ class DocumentRecoveryTest {
       for (Path path : manifests) {
         Files.setLastModifiedTime(
             path, FileTime.fromMillis(Files.getLastModifiedTime(path).toMillis() - clockOffsetMs));
+        if (isCopy) {
+          Files.write(path, Files.readAllBytes(path));
+        }
       }
     }
     takeOver(cluster);

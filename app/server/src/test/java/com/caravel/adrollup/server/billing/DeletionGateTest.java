@@ -30,7 +30,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -244,16 +246,15 @@ class DeletionGateTest {
   private static String chooseEntry(BillingCluster cluster, long sequence, String entry)
       throws Exception {
     NodeEnvironment central = cluster.nodes.getContext("central-1").getEnvironment();
+    PaxosProposer proposer = new PaxosProposer(central, new PaxosProtocol("ledger"));
+    Supplier<CompletableFuture<String>> round =
+        () ->
+            proposer.chooseValue(
+                PaxosProtocol.getAcceptors(central.topology()), sequence, entry, String.class);
+    // A new proposer learns the acceptors' ballots only from its first round.
     return Futures.await(
         Futures.composeOn(
-            central.loop(),
-            () ->
-                new PaxosProposer(central, new PaxosProtocol("ledger"))
-                    .chooseValue(
-                        PaxosProtocol.getAcceptors(central.topology()),
-                        sequence,
-                        entry,
-                        String.class)));
+            central.loop(), () -> round.get().exceptionallyCompose(_ -> round.get())));
   }
 
   private static JsonNode createApril(BillingCluster cluster, String marchId) throws Exception {

@@ -1,0 +1,12 @@
+# A space after the delimiter became part of an id
+
+**Found by** an independent test of the clients, run by a model.
+
+**Symptom.** A file with `, ` between its values counted twice when it was loaded alone and then appended to a plain file. An empty cell without its space in the first row had the same effect.
+
+**Cause.** The first header and row decide whether the space belongs to the delimiter. Otherwise it stayed in the strings, and so in the identity.
+
+**Fix.** Such a row is rejected if it and its header have the space after each delimiter. Removing the space would count an event twice that an earlier release stored with it.
+One variant of `TruncatedCsvTest` had such rows; its header now has no spaces, which parses as before.
+
+**Test.** `CsvInputTest.spaceAfterADelimiterNeverBecomesPartOfAnId`.
