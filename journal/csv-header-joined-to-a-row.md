@@ -8,4 +8,6 @@
 
 **Fix.** If the extra cells name `event_id` or `event_time`, and differ from the current header, all rows up to the next header are rejected.
 
+**Cost.** Those rows are also rejected if the headers differ only in case, or if a row's extra value equals such a name. The file has an error in either case.
+
 **Test.** `CsvInputTest.rejectsTheRowsBelowADifferentHeaderThatIsJoinedToARow`.

@@ -7,6 +7,7 @@
 **Cause.** The first header and row decide whether the space belongs to the delimiter. Otherwise it stayed in the strings, and so in the identity.
 
 **Fix.** Such a row is rejected if it and its header have the space after each delimiter. Removing the space would count an event twice that an earlier release stored with it.
+The rule first applied to lists for corrections too, and refused valid ones; it no longer does.
 One variant of `TruncatedCsvTest` had such rows; its header now has no spaces, which parses as before.
 
 **Test.** `CsvInputTest.spaceAfterADelimiterNeverBecomesPartOfAnId`.

@@ -21,3 +21,6 @@ Afterwards that replica must share a digest of each changed hour with every peer
 The history check's overlapping faults still yield no statement: two central nodes are down, one is down while another has restarted, or the saturated shards lag behind the sites.
 
 **Tests.** `ChangingPeriodTest`. On real processes, with one node of the shard and of each group killed, both statements now took under 6 s. The history check now ends its load with one central node and one node of each group down, and fails without a statement.
+
+**Unfinished attempt.** Recounts of over 100 million rows, or longer than `query_timeout`, were moved to background queries, and a repeat search lost its 10 s limit after one timeout.
+Its unit tests passed. It is not included, because such a request waits for a silent replica, and it was never run at that size.

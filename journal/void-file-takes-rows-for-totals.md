@@ -6,6 +6,6 @@
 
 **Cause.** Any row that started with such a label, and had no time or type, counted as a total. A row of a list needs neither.
 
-**Fix.** A valid row with an id is an event. If that id is a number, it could be a count of rows, so the row is refused.
+**Failed attempt.** A valid row with an id was read as an event, and refused if that id was a number. An independent test, run by a model, found that `load` with defaults then saved `Total,--,20` as an event without a warning, and that lists with real totals were refused. That was worse, so the change was undone.
 
-**Test.** `VoidListTest.distinguishesIdsFromHeadersAndTitles` and `refusesATotalLabelBeforeANumericId`.
+**Tests.** `VoidListTest.readsAnIdAfterTheValueTotal` is expected to fail. `CsvInputTest.totalRowThatDefaultsCompleteIsNoEvent` guards against the regression.

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class CsvEventReader {
   private static final Pattern TOTAL_LABEL =
       Pattern.compile("(?i)\\s*(?:(?:grand |sub)?totals?|sum):?\\s*");
-  private static final Pattern ROW_COUNT = Pattern.compile("[\\d\\h.,]+");
   private static final String QUOTING_ADVICE =
       "state quoting as none (quotes are text), backslash (\\\" as Spark writes it),"
           + " dump (\\t and \\\\ as databases write them) or standard";
@@ -200,7 +199,7 @@ final class CsvEventReader {
           new Rejection(
               "malformed_csv",
               "The header has a space after each delimiter, but a quoted value of this row has none before it"));
-    } else if (hasUnsplitSpaces()) {
+    } else if (!sink.acceptsPartialRecords() && hasUnsplitSpaces()) {
       // Removing the spaces would change the identity of an event that an earlier release loaded.
       event.reject(
           new Rejection(
@@ -399,7 +398,7 @@ final class CsvEventReader {
     return true;
   }
 
-  /** A total row starts with its label, and has no time, no type and no id that would suffice. */
+  /** A total row starts with its label, and has neither a time nor a type. */
   private boolean trySkipTotalRow() {
     int labelIndex = 0;
     while (row.isBlank(labelIndex, labelIndex + 1)) {
@@ -411,20 +410,6 @@ final class CsvEventReader {
                 .filter(index -> !row.isBlank(index, index + 1))
                 .mapToObj(index -> columns[index].field())
                 .noneMatch(field -> field == EventField.EVENT_TIME || field == EventField.TYPE);
-    int idIndex = findIdIndex(Arrays.asList(columns));
-    if (isTotal
-        && !event.isRejected()
-        && idIndex > labelIndex
-        && !row.isBlank(idIndex, idIndex + 1)
-        && (sink.acceptsPartialRecords() || isCompletedByDefaults())) {
-      if (ROW_COUNT.matcher(row.getCell(idIndex)).matches()) {
-        event.reject(
-            new Rejection(
-                "malformed_csv",
-                "The row could be a total or an event; remove the row or its first value"));
-      }
-      return false;
-    }
     if (isTotal) {
       warningHandler.accept("line " + row.getLine() + " is a total row, and is skipped");
     }

@@ -297,6 +297,23 @@ class CsvInputTest {
   }
 
   @Test
+  void totalRowThatDefaultsCompleteIsNoEvent() throws IOException {
+    FileResult result =
+        FileResult.readFile(
+            "publisher,event_id\nx,a\nTotal,--\n".getBytes(UTF_8),
+            ReadOptions.DEFAULTS.withFields(
+                Map.of(),
+                Map.of(
+                    EventField.TYPE,
+                    "click",
+                    EventField.ADVERTISER,
+                    "7",
+                    EventField.EVENT_TIME,
+                    "1800000000000")));
+    assertThat(result.getEvents()).map(Event::eventId).containsExactly("a");
+  }
+
+  @Test
   void strayQuotesNeverMergeRows() throws IOException {
     List<String> cells = List.of("\"Best of", "sidebar", "TV 55\"");
     assertThat(listErrors(parsePlacements(cells, Map.of()))).containsExactly("2 ambiguous_quoting");

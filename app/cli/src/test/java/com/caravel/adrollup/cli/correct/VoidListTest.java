@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class VoidListTest {
@@ -82,10 +83,11 @@ class VoidListTest {
   }
 
   @Test
-  void refusesATotalLabelBeforeANumericId() {
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> readIds("signal,event_id\nbot,7\nTotal,1"))
-        .withMessageContaining("a total or an event");
+  @ExpectedToFail(
+      value = "A total row can have text in the column of ids",
+      withExceptions = AssertionError.class)
+  void readsAnIdAfterTheValueTotal() throws IOException {
+    assertThat(readIds("signal,event_id\nTotal,a\nbot,b")).containsExactly("a", "b");
   }
 
   @Test
@@ -118,7 +120,7 @@ class VoidListTest {
         "event_id,signal,level\na,event_id,device\nb,event_id,device",
         "event_id,signal\na,bot\nsignal,event_id\nbot,b",
         "event_id,signal\na,bot\nevent_id\nb",
-        "signal,event_id\nTotal,a\nbot,b\nTotal,",
+        "event_id, reason\na,\nb, bot",
         "sep=;\nevent_id;signal\na;bot\nb;bot",
         "Invalid traffic,\nevent_id,signal\na,bot\nevent_id,signal\nb,bot",
         "Report\nevent_id,event_time,type,advertiser\na,,,\nb,,,",

@@ -11,17 +11,22 @@ import static com.caravel.adrollup.server.backup.RecoverySteps.takeOver;
 import static com.caravel.adrollup.server.backup.RecoverySteps.verifyBackups;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.backup.BackupId;
+import com.caravel.adrollup.backup.BackupManifest;
 import com.caravel.adrollup.backup.BackupRepository;
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.billing.BillingCluster;
 import com.caravel.adrollup.store.version.Manifest;
+import com.caravel.adrollup.transport.StateFile;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -157,6 +162,26 @@ class DocumentRecoveryTest {
     assertThat(createBackup(cluster, "central-1").requestError()).contains("may not be mounted");
     assertThat(fetchOutcome("/v1/catalog", createCatalog("Acme"))).contains("backup_unavailable");
     assertThat(storage).isEmptyDirectory();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only backups check the cluster id at backup_url",
+      withExceptions = AssertionError.class)
+  void noDocumentIsCopiedToTheBackupUrlOfAnotherCluster() throws Exception {
+    Path otherStorage = Files.createDirectory(root.resolve("other-storage"));
+    BackupId id = BackupId.parse("0.0.1.central-1");
+    var manifest =
+        new BackupManifest(
+            id, "other", HashRange.FULL, 0, Coverage.EMPTY, List.of(), "", List.of());
+    var file = new StateFile<>("manifests/" + id, 2, BackupManifest.class);
+    BackupRepository.open(otherStorage.toString())
+        .storage()
+        .putObject(file.path(), file.encode(manifest));
+    RecoverySteps.changeSetting(cluster, "backup_url", otherStorage.toString());
+
+    assertThat(fetchOutcome("/v1/catalog", createCatalog("Acme"))).contains("backup_unavailable");
+    assertThat(otherStorage.resolve("statements")).doesNotExist();
   }
 
   @Test

@@ -1,0 +1,91 @@
+package com.caravel.adrollup.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.simulation.MemoryStorage;
+import com.caravel.adrollup.transport.StateFile;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Which backups and files remain after a takeover, an upgrade, or a change of archive_url. */
+class BackupRetentionTest {
+  private final MemoryStorage objects = new MemoryStorage();
+  private final ClusterStorage storage = OwnershipRun.createStorage(objects);
+  private final ModelCluster cluster = new ModelCluster(storage, List.of());
+
+  @Test
+  @ExpectedToFail(
+      value = "The check of the successor skips archived rows",
+      withExceptions = AssertionError.class)
+  void reclaimFailsIfAnArchivedFileOfTheSuccessorIsMissing() throws IOException {
+    cluster.writeBackup(1);
+    cluster.storage =
+        new ClusterStorage(Takeover.startLineage(storage, List.of(), 1), storage.factory());
+    cluster.replaceSegment(1);
+    cluster.writeBackup(2);
+    assertThat(ObsoleteBackups.findBackups(cluster.storage).ids()).hasSize(1);
+
+    listFileKeys().forEach(objects.getObjects()::remove);
+
+    assertThatThrownBy(() -> ObsoleteBackups.findBackups(cluster.storage))
+        .hasMessageContaining("backup=0.1.2.central-1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The pruner counts the backup of an earlier release like any other",
+      withExceptions = AssertionError.class)
+  void lastBackupOfAnEarlierReleaseIsRetainedForARollback() throws IOException {
+    BackupRepository repository = storage.openBackups();
+    cluster.writeBackup(1);
+    BackupId id = repository.listBackups().getFirst();
+    var file = new StateFile<>("manifests/" + id, 1, BackupManifest.class);
+    objects.putObject(file.path(), file.encode(repository.readManifest(id)));
+
+    cluster.writeBackup(2);
+    cluster.writeBackup(3);
+
+    assertThat(repository.listBackups()).contains(id);
+  }
+
+  @Test
+  void purgedFileIsDeletedFromASharedLocation() throws Exception {
+    purgeArchivedFile("/storage");
+    assertThat(listFileKeys()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The sweeper of backup_url skips every file that was archived there",
+      withExceptions = AssertionError.class)
+  void purgedFileIsDeletedFromBackupUrlAfterArchiveUrlChanges() throws Exception {
+    purgeArchivedFile("/archive");
+    assertThat(listFileKeys()).isEmpty();
+  }
+
+  /** Archives a backed-up file, sets archiveUrl, drops all references to the file, and sweeps. */
+  private void purgeArchivedFile(String archiveUrl) throws IOException, InterruptedException {
+    cluster.sealFile(1);
+    cluster.writeBackup(1);
+    cluster.replaceSegment(1);
+    MemoryStorage archiveCopy = new MemoryStorage();
+    Topology topology = storage.topology();
+    cluster.storage =
+        new ClusterStorage(
+            topology.withSettings(topology.settings().with("archive_url", archiveUrl)),
+            url -> url.equals("/storage") ? objects : archiveCopy);
+    cluster.segments.clear();
+    for (int sequence = 2; sequence <= 6; sequence++) {
+      cluster.writeBackup(sequence);
+      cluster.sweepArchive(sequence);
+    }
+  }
+
+  private List<String> listFileKeys() {
+    return objects.getObjects().keySet().stream().filter(key -> key.contains("/files/")).toList();
+  }
+}
