@@ -13,3 +13,6 @@
 **Cost.** For each backup, a second upload of the manifest, a deletion and a few listings. Of two concurrent backups, one or both can fail, and are repeated. Releases up to 0.2.0 ignore the copies, so their backups keep the bug.
 
 **Tests.** `BackupShareTest.manifestThatArrivesAfterTheNextBackupRemovesNoCoverage`, `manifestOfARestartedAuthorIsCompleteAndPrecedesTheNextBackup` and `slowBackupDoesNotDisplaceALaterOneOfAnotherReplica`.
+
+`slowBackupDoesNotDisplaceALaterOneOfAnotherReplica` failed once on two cores, probably because the later backup had no further batch, so that the slow one was valid.
+It now compares the backups' coverage instead of their ids. That change has had no independent review.

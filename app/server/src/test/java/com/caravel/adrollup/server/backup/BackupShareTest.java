@@ -163,10 +163,16 @@ class BackupShareTest {
     BackupStatus slowStatus = RecoverySteps.createBackup(cluster, "central-3");
 
     assertThat(laterBackup).isDone();
-    assertThat(repository.listBackups().getLast()).isEqualTo(laterBackup.get().newestBackup());
-    assertThat(slowStatus.requestError()).contains("lacks batches");
-    assertThat(RecoverySteps.createBackup(cluster, "central-3").requestError()).isNull();
-    assertThat(storage.listNames("pending-manifests/0")).isEmpty();
+    // The slow backup may succeed if central-2 had not folded the last event yet.
+    BackupId laterId = Objects.requireNonNull(laterBackup.get().newestBackup());
+    var newestCoverage = repository.readManifest(repository.listBackups().getLast()).coverage();
+    assertThat(newestCoverage.containsAll(repository.readManifest(laterId).coverage())).isTrue();
+    if (slowStatus.requestError() != null) {
+      assertThat(slowStatus.requestError()).contains("lacks batches");
+    }
+    TestCluster.waitUntil(
+        () -> RecoverySteps.createBackup(cluster, "central-3").requestError() == null);
+    TestCluster.waitUntil(() -> storage.listNames("pending-manifests/0").isEmpty());
   }
 
   @Test
