@@ -10,4 +10,6 @@
 The rule first applied to lists for corrections too, and refused valid ones; it no longer does.
 One variant of `TruncatedCsvTest` had such rows; its header now has no spaces, which parses as before.
 
+**Open.** A header that ends in a delimiter without a space escapes the rule. No test in CI shows that.
+
 **Test.** `CsvInputTest.spaceAfterADelimiterNeverBecomesPartOfAnId`.
