@@ -6,6 +6,7 @@ import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.store.StoreStatus;
 import com.caravel.adrollup.store.access.ShardStores;
 import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -173,6 +174,12 @@ public final class Replica {
   public ReplicaStatus getStatus() {
     ReplicaNode current = node;
     return current == null ? status : status.withStore(current.getContext().store().getStatus());
+  }
+
+  /** Returns the size of the store's files, which is 0 until it is open. */
+  public long getStoreBytes() {
+    StoreStatus store = getStatus().store();
+    return store == null ? 0 : store.sumFileBytes();
   }
 
   private ReplicaNode getNode() {

@@ -15,6 +15,7 @@ import com.caravel.adrollup.serving.shard.SealIndex;
 import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,12 +39,13 @@ public final class ServingService {
   private final TableMaintainer maintainer;
   private final RoutingState routingState;
 
-  public ServingService(QueryService queries) {
+  /** {@code storeBytes} supplies the size of the shard's store, on any thread. */
+  public ServingService(QueryService queries, LongSupplier storeBytes) {
     environment = queries.getEnvironment();
     index = new SealIndex(environment, queries::pinSnapshot);
     catalog = new LayoutCatalog(environment);
     store = new TableStore(environment);
-    maintainer = new TableMaintainer(environment, catalog, store);
+    maintainer = new TableMaintainer(environment, catalog, store, storeBytes);
     routingState = new RoutingState(environment.clock());
     new SealExporter(environment, index).registerEndpoints();
     new TableServer(queries, store).registerEndpoints();
@@ -88,6 +90,7 @@ public final class ServingService {
         store.sumTableBytes(),
         maintainer.getBuildCount(),
         store.getCorruptCount(),
+        maintainer.getDiskRefusalCount(),
         routingState.getRestartCount());
   }
 

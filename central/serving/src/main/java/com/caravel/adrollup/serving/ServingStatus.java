@@ -7,6 +7,7 @@ package com.caravel.adrollup.serving;
  *     whose tables it does not know yet
  * @param tableCount the verified tables
  * @param corruptCount the tables that it deleted as corrupt or wrong
+ * @param diskRefusalCount how often it lacked the disk space for a table
  * @param restartCount how often a report that it coordinated started again without a table
  */
 public record ServingStatus(
@@ -15,4 +16,5 @@ public record ServingStatus(
     long tableBytes,
     long buildCount,
     long corruptCount,
+    long diskRefusalCount,
     long restartCount) {}

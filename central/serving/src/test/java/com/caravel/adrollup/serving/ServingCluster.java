@@ -111,7 +111,7 @@ final class ServingCluster {
             new ReportGatherer(environment.loop(), maxRoundRowCount, 1));
     QueryService queries =
         new QueryService(environment, () -> snapshotWrapper.apply(store.pinSnapshot()), engine);
-    ServingService serving = new ServingService(queries);
+    ServingService serving = new ServingService(queries, () -> store.getStatus().sumFileBytes());
     serving.start();
     nodesByName.put(nodeName, new Node(environment, store, queries, serving));
   }

@@ -433,6 +433,29 @@ class ServingLifecycleTest {
   }
 
   @Test
+  void largeDiskThatIsMostlyTakenHoldsTables() {
+    setFreeBytes(1L << 29);
+    cluster.simulation.runFor(6 * ServingCluster.ROUND_MS);
+    assertThat(cluster.sumStatuses(ServingStatus::tableCount)).isZero();
+    assertThat(cluster.sumStatuses(ServingStatus::diskRefusalCount)).isPositive();
+
+    setFreeBytes(15L << 30);
+    cluster.waitForTables();
+    setFreeBytes(3L << 29);
+    cluster.simulation.runFor(3 * ServingCluster.ROUND_MS);
+
+    assertFullyReplicated();
+  }
+
+  private void setFreeBytes(long freeBytes) {
+    for (String nodeName : cluster.listRunningNodes()) {
+      SimulatedDisk disk = cluster.simulation.getMachine(nodeName).getDisk();
+      disk.setTotalBytes(252L << 30);
+      disk.setForeignBytes(disk.getTotalBytes() - freeBytes);
+    }
+  }
+
+  @Test
   void idleNodesExchangeOneSmallMessagePerPairAndRound() {
     cluster.waitForTables();
     SimulatedNetwork network = cluster.simulation.getNetwork();

@@ -31,4 +31,8 @@ public record StoreStatus(
     int pendingDayCount,
     FoldResult foldTotals,
     @Nullable String writeError,
-    @Nullable String corruption) {}
+    @Nullable String corruption) {
+  public long sumFileBytes() {
+    return rawBytes + filterBytes + rollupBytes + dictionaryBytes;
+  }
+}

@@ -52,6 +52,7 @@ public final class SimulatedDisk implements Disk {
   private volatile LongSupplier writeDelaySupplier = () -> 0;
   private final List<SimulatedFile> filesWithDamagedInode = new ArrayList<>();
   private long totalBytes = DEFAULT_TOTAL_BYTES;
+  private long foreignBytes;
   private long readBytes;
   private long remainingOpenCount = Long.MAX_VALUE;
   private boolean failNextSync;
@@ -256,12 +257,20 @@ public final class SimulatedDisk implements Disk {
   @Override
   public synchronized long getUsableBytes() {
     return Math.max(
-        0, totalBytes - files.values().stream().mapToLong(SimulatedFile::getSize).sum());
+        0,
+        totalBytes
+            - foreignBytes
+            - files.values().stream().mapToLong(SimulatedFile::getSize).sum());
   }
 
   @Override
   public long getWriteDelayMs() {
     return writeDelaySupplier.getAsLong();
+  }
+
+  /** Sets the space that files of other programs take. */
+  public synchronized void setForeignBytes(long byteCount) {
+    foreignBytes = byteCount;
   }
 
   void setWriteDelaySupplier(LongSupplier writeDelaySupplier) {

@@ -18,7 +18,6 @@ import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.server.query.ReportRequests;
 import com.caravel.adrollup.server.query.ResponseMemory;
-import com.caravel.adrollup.store.StoreStatus;
 import com.caravel.adrollup.transport.EventLoop;
 import java.io.IOException;
 import java.util.List;
@@ -106,18 +105,11 @@ public final class ExportFeature implements Feature {
     return new AsyncReportService(
         node.getEnvironment(),
         queries,
-        new SpillDirectory(node.getEnvironment(), () -> getStoreBytes(replica)),
+        new SpillDirectory(node.getEnvironment(), replica::getStoreBytes),
         (query, rows, names) ->
             SnapshotOperation.runTask(
                 node.getEnvironment().loop(),
                 task -> Thread.ofVirtual().name("report-names").start(task),
                 () -> RunNames.copyNames(requests.createNameSource(query), query, rows, names)));
-  }
-
-  private static long getStoreBytes(Replica replica) {
-    StoreStatus store = replica.getStatus().store();
-    return store == null
-        ? 0
-        : store.rawBytes() + store.filterBytes() + store.rollupBytes() + store.dictionaryBytes();
   }
 }

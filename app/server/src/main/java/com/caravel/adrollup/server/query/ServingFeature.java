@@ -3,6 +3,7 @@ package com.caravel.adrollup.server.query;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.metrics.MetricSink;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
@@ -11,7 +12,7 @@ import com.caravel.adrollup.serving.ServingStatus;
 import com.caravel.adrollup.serving.placement.ServingSettings;
 import java.util.List;
 
-/** Serving tables on central nodes. Needs the component QueryService. */
+/** Serving tables on central nodes. Needs the components QueryService and Replica. */
 public final class ServingFeature implements Feature {
   @Override
   public List<Setting<?>> getSettings() {
@@ -23,7 +24,9 @@ public final class ServingFeature implements Feature {
     if (node.getRole() != NodeRole.CENTRAL) {
       return;
     }
-    ServingService service = new ServingService(node.getComponent(QueryService.class));
+    ServingService service =
+        new ServingService(
+            node.getComponent(QueryService.class), node.getComponent(Replica.class)::getStoreBytes);
     node.getMetrics().addSource(sink -> addMetrics(service.fetchStatus().join(), sink));
     service.start();
   }
@@ -45,6 +48,10 @@ public final class ServingFeature implements Feature {
         "adrollup_serving_corrupt_tables_total",
         "Serving tables that this node has deleted as corrupt or wrong.",
         status.corruptCount());
+    sink.addCounter(
+        "adrollup_serving_disk_refusals_total",
+        "Attempts to write a serving table for which this node lacked the disk space.",
+        status.diskRefusalCount());
     sink.addCounter(
         "adrollup_serving_restarts_total",
         "Attempts of reports that could not use a serving table, and started again.",

@@ -6,6 +6,7 @@ import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,24 +14,36 @@ import org.slf4j.LoggerFactory;
 final class DiskGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskGuard.class);
 
-  /** No table is written unless the inverse of this share of the disk stays free. */
-  private static final int WRITE_RESERVE_DIVISOR = 10;
+  /** Tables leave the store at most the inverse of this share of the disk. */
+  private static final int MAX_RESERVE_DIVISOR = 10;
 
-  /** Tables are deleted while less than the inverse of this share of the disk is free. */
-  private static final int DELETE_RESERVE_DIVISOR = 20;
+  /** A smaller store needs only this for new events, and half its size for rewriting its files. */
+  private static final long GROWTH_RESERVE_BYTES = 2L << 30;
 
   /** Covers a table and the temporary files of its build. */
-  private static final long MAX_BYTES_PER_ROW = 128;
+  private static final long MAX_BYTES_PER_ROW = 24;
+
+  private static final long WARNING_INTERVAL_MS = 60_000;
 
   private final NodeEnvironment environment;
   private final TableStore store;
+  private final LongSupplier storeBytes;
   private final Disk disk;
   private boolean isChecking;
+  private long refusalCount;
+  private long nextWarningMs;
 
-  DiskGuard(NodeEnvironment environment, TableStore store) {
+  /** {@code storeBytes} supplies the size of the shard's store, on any thread. */
+  DiskGuard(NodeEnvironment environment, TableStore store, LongSupplier storeBytes) {
     this.environment = environment;
     this.store = store;
+    this.storeBytes = storeBytes;
     disk = environment.disk();
+  }
+
+  /** Returns how often {@link #prepareWrite} has failed for lack of space. */
+  long getRefusalCount() {
+    return refusalCount;
   }
 
   /** Fails unless the disk has space for a table of {@code rowCount} events. */
@@ -40,16 +53,37 @@ final class DiskGuard {
         .offload(
             WorkerPool.DISK,
             () -> {
-              long requiredBytes =
-                  disk.getTotalBytes() / WRITE_RESERVE_DIVISOR + MAX_BYTES_PER_ROW * rowCount;
-              if (disk.getUsableBytes() < requiredBytes) {
-                throw new IOException(
-                    "The disk has usableBytes=%d, below requiredBytes=%d"
-                        .formatted(disk.getUsableBytes(), requiredBytes));
+              long missingBytes =
+                  computeReserveBytes() + MAX_BYTES_PER_ROW * rowCount - disk.getUsableBytes();
+              if (missingBytes <= 0) {
+                store.createDirectory();
               }
-              store.createDirectory();
-              return true;
-            });
+              return missingBytes;
+            })
+        .thenCompose(
+            missingBytes ->
+                missingBytes <= 0
+                    ? CompletableFuture.completedFuture(true)
+                    : CompletableFuture.failedFuture(recordRefusal(missingBytes)));
+  }
+
+  private IOException recordRefusal(long missingBytes) {
+    refusalCount++;
+    String message =
+        "A serving table needs missingBytes=%d more free disk space, so the shards answer for it"
+            .formatted(missingBytes);
+    if (environment.clock().getMonotonicMs() >= nextWarningMs) {
+      nextWarningMs = environment.clock().getMonotonicMs() + WARNING_INTERVAL_MS;
+      LOGGER.warn(message);
+    }
+    return new IOException(message);
+  }
+
+  /** No table is written unless this much stays free. Below half of it, tables are deleted. */
+  private long computeReserveBytes() throws IOException {
+    return Math.min(
+        disk.getTotalBytes() / MAX_RESERVE_DIVISOR,
+        GROWTH_RESERVE_BYTES + storeBytes.getAsLong() / 2);
   }
 
   /** Deletes the tables of the oldest day if the disk is nearly full. */
@@ -61,9 +95,7 @@ final class DiskGuard {
     var _ =
         environment
             .loop()
-            .offload(
-                WorkerPool.DISK,
-                () -> disk.getUsableBytes() < disk.getTotalBytes() / DELETE_RESERVE_DIVISOR)
+            .offload(WorkerPool.DISK, () -> disk.getUsableBytes() < computeReserveBytes() / 2)
             .whenComplete(
                 (isFull, failure) -> {
                   isChecking = false;

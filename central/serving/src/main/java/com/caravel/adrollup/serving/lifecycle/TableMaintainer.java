@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,13 +71,18 @@ public final class TableMaintainer {
   private boolean isWorking;
   private long buildCount;
 
-  public TableMaintainer(NodeEnvironment environment, LayoutCatalog catalog, TableStore store) {
+  /** {@code storeBytes} supplies the size of the shard's store, on any thread. */
+  public TableMaintainer(
+      NodeEnvironment environment,
+      LayoutCatalog catalog,
+      TableStore store,
+      LongSupplier storeBytes) {
     this.environment = environment;
     this.catalog = catalog;
     this.store = store;
     transfer = new TableTransfer(environment, store, this::handleRejection);
     scrubber = new TableScrubber(environment, store);
-    diskGuard = new DiskGuard(environment, store);
+    diskGuard = new DiskGuard(environment, store, storeBytes);
   }
 
   /** Starts the work that is due. Call it after each update of the catalog. */
@@ -107,6 +113,11 @@ public final class TableMaintainer {
   /** Returns the number of tables that this process has built. */
   public long getBuildCount() {
     return buildCount;
+  }
+
+  /** Returns how often this process has lacked the disk space for a table. */
+  public long getDiskRefusalCount() {
+    return diskGuard.getRefusalCount();
   }
 
   /** Deletes the tables that hold a purged advertiser or an expired day, or all if they are off. */

@@ -36,7 +36,7 @@ public final class CentralProcess {
             new ShardEngine(environment.loop(), QUERY_MEMORY_BYTES));
     // Its rounds would change the schedule of every seed, so only runs with tables have it.
     if (environment.settings().get(ServingSettings.ENABLED)) {
-      servingService = new ServingService(queryService);
+      servingService = new ServingService(queryService, replica::getStoreBytes);
       servingService.start();
     }
     environment
