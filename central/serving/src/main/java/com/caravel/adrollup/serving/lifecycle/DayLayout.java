@@ -122,6 +122,16 @@ public final class DayLayout {
     return count;
   }
 
+  /** Returns the key of the table of {@code slot}. */
+  TableKey createKey(TableSlot slot) {
+    return new TableKey(slot, dayStartMs);
+  }
+
+  /** Returns whether its tables extend an open day, so that no long build should delay them. */
+  boolean isNewest() {
+    return false;
+  }
+
   Inputs getInputs() {
     return inputs;
   }

@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.serving.placement.ServingSettings;
+import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.serving.placement.TablePlacement;
 import com.caravel.adrollup.serving.shard.SealProtocol;
 import com.caravel.adrollup.serving.shard.SealProtocol.Seal;
@@ -95,6 +96,11 @@ public final class LayoutCatalog {
         layoutsByDay.subMap(Grain.DAY.getCellStart(fromMs), toMs));
   }
 
+  /** Works like {@link #getLayouts} for the tables of open days. A day can have both kinds. */
+  public SortedMap<Long, DayLayout> getOpenLayouts(long fromMs, long toMs) {
+    return Collections.emptySortedMap();
+  }
+
   /** Returns whether a node answered the last poll. */
   public boolean isReachable(String nodeName) {
     return monitor.isReachable(nodeName);
@@ -116,8 +122,26 @@ public final class LayoutCatalog {
     return Math.max(unplannedDays.size(), days == null ? 1 : 0);
   }
 
-  NavigableMap<Long, DayLayout> getAllLayouts() {
-    return Collections.unmodifiableNavigableMap(layoutsByDay);
+  /** Returns the layouts whose tables should be built. */
+  List<DayLayout> listLayouts() {
+    return List.copyOf(layoutsByDay.values());
+  }
+
+  /** Returns the one of {@link #listLayouts} for the day and range of {@code key}, or null. */
+  @Nullable DayLayout findLayout(TableKey key) {
+    return key.saved().isSealed() ? layoutsByDay.get(key.dayStartMs()) : null;
+  }
+
+  /**
+   * Returns whether {@link #listLayouts} has all tables that the rows of {@code key} should have.
+   */
+  boolean isPlanned(TableKey key) {
+    return findLayout(key) != null;
+  }
+
+  /** Returns whether the rows of {@code key} are known to need no table. */
+  boolean isWithoutTables(TableKey key) {
+    return isWithoutTables(key.dayStartMs());
   }
 
   /** Returns a number that changes with the layouts, the placement or {@link #isWithoutTables}. */
@@ -126,7 +150,7 @@ public final class LayoutCatalog {
   }
 
   /** Returns whether a day is known to be expired, archived or empty. */
-  boolean isWithoutTables(long dayStartMs) {
+  private boolean isWithoutTables(long dayStartMs) {
     return dayStartMs < environment.settings().get(RetentionSettings.RAW_FLOOR)
         || (days != null
             && !days.sealsByDay().containsKey(dayStartMs)

@@ -10,11 +10,15 @@ import java.time.LocalDate;
  * @param buildId a random number, because two builds of the same rows can differ
  */
 public record TableId(TableKey key, long version, long buildId) {
-  /** Returns a name such as {@code 2027-01-05_bucket17_0of1_VERSION_BUILD}. */
+  /**
+   * Returns a name such as {@code 2027-01-05_bucket17_0of1_VERSION_BUILD}, with any cutoff after
+   * the date.
+   */
   String toFileName() {
-    return "%s_%s_%dof%d_%016x_%016x"
+    return "%s%s_%s_%dof%d_%016x_%016x"
         .formatted(
             LocalDate.ofEpochDay(key.dayStartMs() / TableKey.DAY_MS),
+            key.saved().isSealed() ? "" : "_before" + key.saved().toMs(),
             key.slot().toFamilyName(),
             key.slot().partitionIndex(),
             key.slot().partitionCount(),

@@ -169,11 +169,11 @@ public final class TableMaintainer {
     assignmentsByKey = new HashMap<>();
     movedKeys.clear();
     catalog
-        .getAllLayouts()
+        .listLayouts()
         .forEach(
-            (day, layout) -> {
+            layout -> {
               for (TableSlot slot : layout.listAllSlots()) {
-                TableKey key = new TableKey(slot, day);
+                TableKey key = layout.createKey(slot);
                 if (catalog.getPlacement().listHolders(slot).contains(environment.nodeName())) {
                   DayLayout.Goal goal = layout.getGoal(slot);
                   Assignment known = previous.get(key);
@@ -189,10 +189,23 @@ public final class TableMaintainer {
   }
 
   private boolean isObsolete(TableKey key) {
-    return catalog.isWithoutTables(key.dayStartMs())
-        || (catalog.getAllLayouts().containsKey(key.dayStartMs())
+    return catalog.isWithoutTables(key)
+        || (catalog.isPlanned(key)
             && !assignmentsByKey.containsKey(key)
-            && !movedKeys.contains(key));
+            && !movedKeys.contains(key)
+            && !awaitsReplacement(key));
+  }
+
+  /** Returns whether the rows of an open day's table are in one that this node has yet to get. */
+  private boolean awaitsReplacement(TableKey key) {
+    return !key.saved().isSealed()
+        && assignmentsByKey.values().stream()
+            .anyMatch(
+                other ->
+                    other.key.dayStartMs() == key.dayStartMs()
+                        && other.key.slot().equals(key.slot())
+                        && other.key.saved().overlapsRange(key.saved())
+                        && !other.isMetBy(store.findVerified(other.key)));
   }
 
   /** Tries each pending assignment once, and returns whether any advanced. */
@@ -239,7 +252,7 @@ public final class TableMaintainer {
 
   private CompletableFuture<Boolean> advanceAssignment(
       Assignment assignment, List<Copy> allCopies) {
-    DayLayout layout = catalog.getAllLayouts().get(assignment.key.dayStartMs());
+    DayLayout layout = catalog.findLayout(assignment.key);
     if (layout == null || !isEnabled() || !isCurrent(assignment)) {
       return CompletableFuture.completedFuture(false);
     }

@@ -73,8 +73,34 @@ public final class TableStore {
   public Collection<StoredTable> listTables(TableSlot slot, long fromMs, long toMs) {
     return Collections.unmodifiableCollection(
         verifiedByKey
-            .subMap(new TableKey(slot, Grain.DAY.getCellStart(fromMs)), new TableKey(slot, toMs))
+            .subMap(
+                TableKey.createLowerBound(slot, Grain.DAY.getCellStart(fromMs)),
+                TableKey.createLowerBound(slot, toMs))
             .values());
+  }
+
+  /**
+   * Returns what the verified tables of {@code slot} can answer for {@code advertiser} on the days
+   * that overlap [fromMs, toMs), in the order of days and cutoffs.
+   */
+  public List<DayCoverage> listCoverages(TableSlot slot, long advertiser, long fromMs, long toMs) {
+    return TableChain.listChains(listTables(slot, fromMs, toMs), advertiser).stream()
+        .map(TableChain::coverage)
+        .toList();
+  }
+
+  /**
+   * Returns the tables of one of {@link #listCoverages} that have rows of {@code advertiser},
+   * unless it is gone.
+   */
+  public Optional<List<StoredTable>> selectTables(
+      TableSlot slot, long advertiser, DayCoverage coverage) {
+    return TableChain.listChains(
+            listTables(slot, coverage.dayStartMs(), coverage.dayStartMs() + 1), advertiser)
+        .stream()
+        .filter(chain -> chain.coverage().equals(coverage))
+        .findFirst()
+        .map(TableChain::listTables);
   }
 
   public @Nullable StoredTable findVerified(TableKey key) {

@@ -1,15 +1,37 @@
 package com.caravel.adrollup.serving.placement;
 
 import com.caravel.adrollup.serving.table.TableSpec;
+import com.caravel.adrollup.store.SavedRange;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Objects;
 
-/** A slot's table of one UTC day. Keys are ordered by slot, and then by day. */
-public record TableKey(TableSlot slot, long dayStartMs) implements Comparable<TableKey> {
+/**
+ * A slot's table of the rows of one UTC day that {@code saved} selects. Keys are ordered by their
+ * fields.
+ */
+public record TableKey(TableSlot slot, long dayStartMs, SavedRange saved)
+    implements Comparable<TableKey> {
   public static final long DAY_MS = Duration.ofDays(1).toMillis();
 
   private static final Comparator<TableKey> ORDER =
-      Comparator.comparing(TableKey::slot).thenComparingLong(TableKey::dayStartMs);
+      Comparator.comparing(TableKey::slot)
+          .thenComparingLong(TableKey::dayStartMs)
+          .thenComparing(TableKey::saved);
+
+  public TableKey {
+    Objects.requireNonNull(saved, "saved");
+  }
+
+  /** Creates the key of a sealed day's table. */
+  public TableKey(TableSlot slot, long dayStartMs) {
+    this(slot, dayStartMs, SavedRange.SEALED);
+  }
+
+  /** Returns a key that precedes those of all the slot's tables from {@code dayStartMs} on. */
+  public static TableKey createLowerBound(TableSlot slot, long dayStartMs) {
+    return new TableKey(slot, dayStartMs, new SavedRange(SavedRange.START_MS, SavedRange.START_MS));
+  }
 
   public TableSpec toSpec() {
     return new TableSpec(

@@ -8,7 +8,11 @@ import com.caravel.adrollup.serving.shard.SealProtocol.ReplicaDays;
 import com.caravel.adrollup.serving.shard.SealProtocol.Seal;
 import com.caravel.adrollup.serving.shard.SealProtocol.SealList;
 import com.caravel.adrollup.serving.shard.SealProtocol.SealSummary;
+import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.RowDigest;
+import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.ScanRequest;
+import com.caravel.adrollup.store.ScanSource;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.transport.Futures;
@@ -24,6 +28,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -151,6 +156,40 @@ public final class SealIndex {
     if (!snapshot.getSealedRows().getSealDigest(seal.dayStartMs()).equals(seal.digest())
         || isArchived(snapshot, seal.dayStartMs())) {
       throw createUnavailableError(seal);
+    }
+  }
+
+  /**
+   * Applies {@code reader} to the rows of {@code seal}, on a thread of low priority. They have no
+   * retractions. A request for one advertiser's raw rows of the day gets the same scans in each
+   * call. It fails with {@code seal_unavailable} if the replica lacks the seal, or has purged that
+   * advertiser.
+   */
+  <T> CompletableFuture<T> readRows(Seal seal, Function<ScanSource, T> reader) {
+    return readSnapshot(
+        StoreSnapshot.Reader.INTERACTIVE,
+        snapshot -> {
+          checkSeal(snapshot, seal);
+          return reader.apply(
+              new ExportedRows(
+                  seal, snapshot.getRetention(), snapshot.getSealedRows().selectSealedRows()));
+        });
+  }
+
+  /** A snapshot hides a purged advertiser's rows, which the seal's digests still count. */
+  private record ExportedRows(Seal seal, Retention retention, ScanSource rows)
+      implements ScanSource {
+    @Override
+    public boolean hasArchivedRows(long fromMs, long toMs) {
+      return rows.hasArchivedRows(fromMs, toMs);
+    }
+
+    @Override
+    public List<Scan> planScans(ScanRequest request) {
+      if (retention.isPurged(Objects.requireNonNull(request.advertiser()))) {
+        throw createUnavailableError(seal);
+      }
+      return rows.planScans(request);
     }
   }
 

@@ -3,6 +3,7 @@ package com.caravel.adrollup.serving.shard;
 import com.caravel.adrollup.serving.build.TableBuilder;
 import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.store.RowDigest;
+import com.caravel.adrollup.store.SavedRange;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Endpoint;
 import java.util.List;
@@ -29,8 +30,16 @@ public final class SealProtocol {
 
   private SealProtocol() {}
 
-  /** Identifies the sealed rows of one shard and UTC day, on every replica that has them. */
-  public record Seal(long dayStartMs, RowDigest digest) {}
+  /**
+   * Identifies the rows of one shard and UTC day that {@code saved} selects, on every replica that
+   * has them.
+   */
+  public record Seal(long dayStartMs, SavedRange saved, RowDigest digest) {
+    /** Creates the name of a sealed day's rows. */
+    public Seal(long dayStartMs, RowDigest digest) {
+      this(dayStartMs, SavedRange.SEALED, digest);
+    }
+  }
 
   /** Asks for the replica's days, unless they have {@code knownFingerprint}. */
   public record ListRequest(long knownFingerprint) {}
