@@ -99,7 +99,8 @@ test("refreshes raw events of open dates, and nothing of closed dates", async ({
 test("says partial if only the table is partial", async ({ page }) => {
   await page.route("**/v1/query", async (route) => {
     const json = await (await route.fetch()).json();
-    if (!json.totals) json.completeness.status = "partial";
+    const isChart = route.request().postDataJSON().group_by.includes("day");
+    if (!isChart) json.completeness.status = "partial";
     await route.fulfill({ json });
   });
   await openDashboard(page);

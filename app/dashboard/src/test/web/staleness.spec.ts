@@ -81,6 +81,19 @@ test("shows a refresh that hangs", async ({ page, failingProxy }) => {
   await expect(getBanner(page)).toContainText("Refreshing…");
 });
 
+test("takes the totals from the table's answer", async ({ page }) => {
+  await page.route("**/v1/query", async (route) => {
+    const json = await (await route.fetch()).json();
+    const isChart = route.request().postDataJSON().group_by.includes("day");
+    if (isChart) json.totals.impressions = "4";
+    await route.fulfill({ json });
+  });
+  await openDashboard(page);
+  await expect(page.getByRole("slider")).toBeVisible();
+  await expect(getRows(page).first()).toContainText("Winter");
+  await expect(getTotal(page)).toHaveText("3", { timeout: 5_000 });
+});
+
 test("names a file by its hours, its watermark and its data loss", async ({ page }) => {
   await page.route("**/download?*", async (route) => {
     const response = await route.fetch();

@@ -48,8 +48,16 @@ function describeComparison(comparison: NonNullable<Report["comparison"]>, zone:
   return `Compared with ${period}.${note}`;
 }
 
-/** The totals and the chart. */
-export function Overview({ series, cyclicTotals, metrics }: OverviewQueries): ReactNode {
+/**
+ * The totals and the chart. The totals are those of the table's answer if it has any, so that both
+ * come from one snapshot.
+ */
+export function Overview({
+  series,
+  cyclicTotals,
+  metrics,
+  tableTotals,
+}: OverviewQueries & { tableTotals: Row | undefined }): ReactNode {
   const view = useReportView();
   const isSelected = (row: Row): boolean =>
     listCyclicFilters(view).every(([key, value]) => String(row[key]) === value);
@@ -60,7 +68,7 @@ export function Overview({ series, cyclicTotals, metrics }: OverviewQueries): Re
     <section className="panel" aria-label="Overview">
       <Totals
         metrics={metrics}
-        totals={report?.totals ?? cyclicTotals.request.data?.rows.find(isSelected)}
+        totals={tableTotals ?? report?.totals ?? cyclicTotals.request.data?.rows.find(isSelected)}
         chartMetric={chartMetric}
       />
       {view.state.metrics.some((metric) => !metrics.includes(metric)) && (

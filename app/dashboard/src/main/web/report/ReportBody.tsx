@@ -15,7 +15,11 @@ export function ReportBody(): ReactNode {
   const showsEvents = view.state.view === "events";
   const overview = useOverviewQueries(view);
   const layout = createGroupLayout(view);
-  const groups = useReportQuery(view, showsEvents ? null : layout.pageFields);
+  const hasTotals = view.state.metrics.every((metric) => overview.metrics.includes(metric));
+  const groups = useReportQuery(
+    view,
+    showsEvents ? null : { ...layout.pageFields, totals: hasTotals },
+  );
   const events = useEventPage(view, showsEvents);
   const panel = useRef<HTMLElement>(null);
   // The activated button disappears with the old table, so the focus moves to their container.
@@ -33,7 +37,7 @@ export function ReportBody(): ReactNode {
           showsEvents ? events : groups.request,
         ]}
       />
-      <Overview {...overview} />
+      <Overview {...overview} tableTotals={showsEvents ? undefined : groups.request.data?.totals} />
       <section className="panel" aria-label="Details" ref={panel} tabIndex={-1}>
         {showsEvents ? (
           <EventTable page={events} onReplace={replaceTable} />
