@@ -44,10 +44,15 @@ final class ColumnarEventReader {
 
   /** Reads input to its end, or throws a ServiceException unless it is one well-formed batch. */
   static EventBatch readBatch(InputStream input, ReadOptions options) throws IOException {
-    if (!options.ignoredFields().isEmpty() || options.nullText() != null) {
+    if (!options.ignoredFields().isEmpty()
+        || options.nullText() != null
+        || !options.fieldsBySourceName().isEmpty()
+        || !options.defaultValues().isEmpty()
+        || !options.conversions().isEmpty()) {
       throw ServiceException.invalidRequest(
           "invalid_parameter",
-          "ignore_fields and null_text do not apply to " + BatchCodec.MEDIA_TYPE);
+          "ignore_fields, null_text, map, default, map_values and time_format do not apply to "
+              + BatchCodec.MEDIA_TYPE);
     }
     byte[] bytes = input.readNBytes(IngestLimits.MAX_COLUMNAR_BYTES + 1);
     if (bytes.length > IngestLimits.MAX_COLUMNAR_BYTES) {

@@ -95,6 +95,10 @@ final class CsvEventReader {
     }
     PushbackReader wholeText = new PushbackReader(text, prefix.length());
     wholeText.unread(prefix.array(), 0, prefix.length());
+    if (W3cLogReader.isLog(prefixText)) {
+      new W3cLogReader(wholeText, prefixText, mayBeTruncated, options, event, sink).readEntries();
+      return;
+    }
     String layoutText =
         options.quoting() == Quoting.DUMP ? DumpLineEndings.maskEscapes(prefixText) : prefixText;
     CsvHeader header = CsvHeader.findHeader(layoutText, options, sink.acceptsPartialRecords());
@@ -283,8 +287,7 @@ final class CsvEventReader {
     int index = row.getCellCount() - 1;
     EventField field = index < columns.length ? columns[index].field() : null;
     String cell = row.getCell(index);
-    if (field != null
-        && !LastRowCheck.isCompleteCell(field, cell, row.isQuoted(index), options.quoting())) {
+    if (field != null && !LastRowCheck.isCompleteCell(field, cell, row.isQuoted(index), options)) {
       event.reject(LastRowCheck.createRejection(field, cell));
     }
   }

@@ -81,6 +81,18 @@ public final class EventRecord {
 
   /** Sets field from text[start, end). */
   void setValue(EventField field, char[] text, int start, int end, ValueForm form) {
+    String mappedValue =
+        options.conversions().appliesTo(field)
+            ? options.conversions().findMappedValue(field, new String(text, start, end - start))
+            : null;
+    if (mappedValue == null) {
+      parseValue(field, text, start, end, form);
+    } else {
+      parseValue(field, mappedValue.toCharArray(), 0, mappedValue.length(), ValueForm.STRING);
+    }
+  }
+
+  private void parseValue(EventField field, char[] text, int start, int end, ValueForm form) {
     if (ValueRules.isNull(field.kind, text, start, end, form != ValueForm.UNQUOTED, options)) {
       setNull(field);
       return;
@@ -111,7 +123,8 @@ public final class EventRecord {
     if (field.kind == Kind.STRING
         && length > 0
         && length <= getMaxLength(field)
-        && options.nullText() == null) {
+        && options.nullText() == null
+        && !options.conversions().appliesTo(field)) {
       if (markPresent(field)) {
         setString(field, utf8, start, length);
       }
@@ -124,6 +137,10 @@ public final class EventRecord {
 
   /** Sets a field that takes integers. */
   void setInteger(EventField field, long value) {
+    if (options.conversions().appliesTo(field)) {
+      setText(field, Long.toString(value));
+      return;
+    }
     try {
       if (markPresent(field)) {
         values[field.index] = FieldValues.checkRange(field.kind, value);

@@ -28,10 +28,14 @@ final class LastRowCheck extends Reader {
   }
 
   /** Returns whether the valid cell of field cannot be the start of a cell with another value. */
-  static boolean isCompleteCell(EventField field, String cell, boolean isQuoted, Quoting quoting) {
+  static boolean isCompleteCell(
+      EventField field, String cell, boolean isQuoted, ReadOptions options) {
+    if (!isQuoted && options.conversions().appliesTo(field)) {
+      return false;
+    }
     return switch (field.kind) {
       // A final quote can be the first of a doubled one.
-      case STRING -> isQuoted && quoting == Quoting.BACKSLASH;
+      case STRING -> isQuoted && options.quoting() == Quoting.BACKSLASH;
       case TYPE, BOOLEAN -> isQuoted || !cell.isBlank();
       case TIME -> isQuoted || COMPLETE_TIME.matcher(cell).matches();
       case ID, AMOUNT, REVISION -> isQuoted;

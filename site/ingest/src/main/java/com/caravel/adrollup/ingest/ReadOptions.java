@@ -3,6 +3,7 @@ package com.caravel.adrollup.ingest;
 import com.caravel.adrollup.model.error.ServiceException;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -29,7 +30,8 @@ public record ReadOptions(
     @Nullable String nullText,
     Quoting quoting,
     LineEnding lineEnding,
-    List<String> columnNames) {
+    List<String> columnNames,
+    ValueConversions conversions) {
   public static final ReadOptions DEFAULTS = fromParameters(_ -> null);
 
   /** The query parameters that {@link #fromParameters} reads. */
@@ -42,7 +44,11 @@ public record ReadOptions(
           "null_text",
           "quoting",
           "line_ending",
-          "columns");
+          "columns",
+          "map",
+          "default",
+          "map_values",
+          "time_format");
 
   public ReadOptions {
     if (lineEnding != LineEnding.UNSPECIFIED && quoting != Quoting.DUMP) {
@@ -60,14 +66,16 @@ public record ReadOptions(
     String timeZone = parameters.apply("time_zone");
     return new ReadOptions(
         Set.copyOf(splitNames(parameters.apply("ignore_fields"))),
-        Map.of(),
-        Map.of(),
+        parseAssignments("map", parameters, name -> name, name -> findField("map", name)),
+        parseAssignments("default", parameters, name -> findField("default", name), text -> text),
         timeZone == null ? null : LocalTimeZone.create(timeZone, parameters.apply("zone_rules")),
         parseChoice("date_order", parameters, DateOrder.UNSPECIFIED),
         parameters.apply("null_text"),
         parseChoice("quoting", parameters, Quoting.UNSPECIFIED),
         parseChoice("line_ending", parameters, LineEnding.UNSPECIFIED),
-        splitNames(parameters.apply("columns")));
+        splitNames(parameters.apply("columns")),
+        ValueConversions.create(
+            splitNames(parameters.apply("map_values")), parameters.apply("time_format")));
   }
 
   /** Returns these options with other field names and default values. */
@@ -81,7 +89,39 @@ public record ReadOptions(
         nullText,
         quoting,
         lineEnding,
-        columnNames);
+        columnNames,
+        conversions);
+  }
+
+  /** Returns the event field that the value of a parameter names. */
+  static EventField findField(String parameterName, String fieldName) {
+    return EventField.findByFieldName(fieldName)
+        .orElseThrow(
+            () ->
+                ServiceException.invalidRequest(
+                    "invalid_parameter",
+                    "%s names %s; expected an event field such as event_time"
+                        .formatted(parameterName, ErrorText.quote(fieldName))));
+  }
+
+  /** Parses a parameter of the form {@code a=b,c=d}. */
+  private static <K, V> Map<K, V> parseAssignments(
+      String name,
+      Function<String, @Nullable String> parameters,
+      Function<String, K> keyParser,
+      Function<String, V> valueParser) {
+    Map<K, V> assignments = new LinkedHashMap<>();
+    for (String entry : splitNames(parameters.apply(name))) {
+      String[] parts = entry.split("=", 2);
+      if (parts.length < 2
+          || assignments.put(keyParser.apply(parts[0]), valueParser.apply(parts[1])) != null) {
+        throw ServiceException.invalidRequest(
+            "invalid_parameter",
+            "%s has the entry %s; expected NAME=VALUE, once for each name"
+                .formatted(name, ErrorText.quote(entry)));
+      }
+    }
+    return assignments;
   }
 
   private static List<String> splitNames(@Nullable String names) {

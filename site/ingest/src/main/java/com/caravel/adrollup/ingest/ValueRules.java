@@ -54,6 +54,10 @@ final class ValueRules {
   /** Like {@link FieldValues#parseValue}, with further spellings. */
   static long parseValue(Kind kind, char[] text, int start, int end, ReadOptions options)
       throws InvalidValueException {
+    TimeFormat timeFormat = kind == Kind.TIME ? options.conversions().getTimeFormat() : null;
+    if (timeFormat != null) {
+      return timeFormat.parseTime(new String(text, start, end - start).strip(), options);
+    }
     try {
       return FieldValues.parseValue(kind, text, start, end, options);
     } catch (InvalidValueException e) {

@@ -1,7 +1,9 @@
 package com.caravel.adrollup.cli.load;
 
 import com.caravel.adrollup.cli.connection.ConnectionOptions;
+import com.caravel.adrollup.cli.input.ValueOptions;
 import com.caravel.adrollup.client.ProducerStats;
+import com.caravel.adrollup.ingest.ReadOptions;
 import com.caravel.adrollup.kafka.KafkaSource;
 import com.caravel.adrollup.kafka.KafkaSourceConfig;
 import com.caravel.adrollup.model.topology.NodeRole;
@@ -11,7 +13,6 @@ import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -39,6 +40,7 @@ public final class KafkaSourceCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
   @Mixin private ConnectionOptions connection;
+  @Mixin private ValueOptions valueOptions;
 
   @Option(
       names = "--bootstrap-server",
@@ -76,13 +78,6 @@ public final class KafkaSourceCommand implements Callable<Integer> {
   private @Nullable Path kafkaConfigFile;
 
   @Option(
-      names = "--ignore-fields",
-      paramLabel = "FIELD",
-      split = ",",
-      description = "Fields to drop. A record with any other unknown field is rejected.")
-  private List<String> ignoredFields = new ArrayList<>();
-
-  @Option(
       names = "--accept-gaps-until",
       paramLabel = "TIME",
       description =
@@ -99,12 +94,18 @@ public final class KafkaSourceCommand implements Callable<Integer> {
       System.getProperties()
           .putIfAbsent("org.apache.kafka.sasl.oauthbearer.allowed.urls", tokenUrl.strip());
     }
+    ReadOptions options = valueOptions.createReadOptions();
+    JsonRecordSender sender = new JsonRecordSender(options);
     KafkaSource source =
         new KafkaSource(
             new KafkaSourceConfig(
-                clientProperties, topics, deadLetterTopic, ignoredFields, acceptGapsUntil),
+                clientProperties,
+                topics,
+                deadLetterTopic,
+                List.copyOf(options.ignoredFields()),
+                acceptGapsUntil),
             connection.createConfig(NodeRole.SITE, Scope.INGEST),
-            new JsonRecordSender(ignoredFields)::sendRecord);
+            sender::sendRecord);
     CompletableFuture<Boolean> termination = new CompletableFuture<>();
     Runtime.getRuntime()
         .addShutdownHook(
@@ -116,7 +117,7 @@ public final class KafkaSourceCommand implements Callable<Integer> {
                       .join();
                 }));
     try {
-      source.run(this::printStats);
+      source.run(stats -> printStats(stats, sender.getRejectedCount()));
     } finally {
       termination.complete(true);
     }
@@ -140,14 +141,14 @@ public final class KafkaSourceCommand implements Callable<Integer> {
     return properties;
   }
 
-  private void printStats(ProducerStats stats) {
+  private void printStats(ProducerStats stats, long unsentCount) {
     spec.commandLine()
         .getErr()
         .printf(
             Locale.ROOT,
             "%,d events saved, %,d rejected, %,d bytes unacknowledged%n",
             stats.savedCount(),
-            stats.rejectedCount(),
+            stats.rejectedCount() + unsentCount,
             stats.bufferedBytes());
   }
 }

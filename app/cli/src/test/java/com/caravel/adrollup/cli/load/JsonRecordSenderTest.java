@@ -3,9 +3,11 @@ package com.caravel.adrollup.cli.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.cli.input.ValueOptions;
 import com.caravel.adrollup.client.AdEvent;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
 
 class JsonRecordSenderTest {
   private static final String EVENT =
@@ -14,9 +16,7 @@ class JsonRecordSenderTest {
 
   @Test
   void parsesAnEventWithoutItsIgnoredFields() {
-    assertThat(
-            new JsonRecordSender(List.of("trace"))
-                .parseRecord((EXTENDED_EVENT + "\n").getBytes(UTF_8)))
+    assertThat(parseRecord(EXTENDED_EVENT + "\n", "--ignore-fields=trace").getEvent())
         .extracting(AdEvent::toJson)
         .isEqualTo(EVENT);
   }
@@ -24,9 +24,46 @@ class JsonRecordSenderTest {
   @Test
   void parsesNothingFromARecordThatIsNotExactlyOneValidEvent() {
     for (String json : List.of("", "{}", EXTENDED_EVENT, EVENT + "\n" + EVENT, EVENT + "\nx")) {
-      assertThat(new JsonRecordSender(List.of()).parseRecord(json.getBytes(UTF_8)))
-          .as(json)
-          .isNull();
+      assertThat(parseRecord(json).getEvent()).as(json).isNull();
+      assertThat(parseRecord(json, "--time-format=epoch_millis").getEvent()).as(json).isNull();
     }
+  }
+
+  @Test
+  void appliesTheStatedConversionsToARecordOfSeveralLines() {
+    String json =
+        """
+        {"event_id": "a", "ts": 1800000000000123,
+         "type": 2, "country": "IN"}""";
+    assertThat(
+            parseRecord(
+                    json,
+                    "--map=ts=event_time",
+                    "--time-format=epoch_micros",
+                    "--map-values=type:1=impression,type:2=click",
+                    "--default=advertiser=7")
+                .getEvent())
+        .extracting(AdEvent::toJson)
+        .isEqualTo(EVENT);
+  }
+
+  /** The site would accept this record, whose time is not in the stated format. */
+  @Test
+  @SuppressWarnings("NullAway") // The record must not reach a producer.
+  void rejectsARecordThatOnlyTheStandardReadingAccepts() {
+    JsonRecordSender sender = createSender("--time-format=yyyyMMddHHmmssX");
+    assertThat(sender.sendRecord(null, EVENT.getBytes(UTF_8)).join().code())
+        .isEqualTo("invalid_event_time");
+    assertThat(sender.getRejectedCount()).isEqualTo(1);
+  }
+
+  private static JsonRecordSender.ParsedRecord parseRecord(String json, String... arguments) {
+    return createSender(arguments).parseRecord(json.getBytes(UTF_8));
+  }
+
+  private static JsonRecordSender createSender(String... arguments) {
+    ValueOptions options = new ValueOptions();
+    new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments);
+    return new JsonRecordSender(options.createReadOptions());
   }
 }

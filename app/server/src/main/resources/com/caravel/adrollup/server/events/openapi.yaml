@@ -29,6 +29,22 @@ paths:
           in: query
           description: A further value that means null, such as NA.
           schema: {type: string}
+        - name: time_format
+          in: query
+          description: The form of every event_time. One of epoch_seconds, epoch_millis, epoch_micros and epoch_nanos, or a Java pattern such as yyyyMMddHHmmssSSS.
+          schema: {type: string}
+        - name: map
+          in: query
+          description: Comma-separated input fields to read as event fields, such as ts=event_time.
+          schema: {type: string}
+        - name: default
+          in: query
+          description: Comma-separated values for records that lack a field, such as type=click.
+          schema: {type: string}
+        - name: map_values
+          in: query
+          description: Comma-separated replacements of values, such as type:1=impression,type:2=click.
+          schema: {type: string}
         - name: columns
           in: query
           description: The comma-separated columns of CSV without a header.
