@@ -14,9 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Sends a client machine's share of one phase's reports, open-loop, each to a random central node.
@@ -28,6 +31,7 @@ final class ReportSender {
   private static final int SLOWEST_COUNT = 30;
   private static final int MAX_DETAIL_LENGTH = 500;
   private static final int TOO_MANY_REQUESTS = 429;
+  private static final Pattern SCAN_COUNT = Pattern.compile("\"(\\w+_rows_scanned)\":\"?(\\d+)");
 
   /** About 20 KB once compressed. */
   private static final int MAX_SAMPLED_CHARACTERS = 200_000;
@@ -46,6 +50,7 @@ final class ReportSender {
   private final Map<String, Long> missesByCode = new HashMap<>();
   private final Map<String, Long> missesByCoordinator = new HashMap<>();
   private final Map<Long, Long> missesBySecond = new HashMap<>();
+  private final Map<String, Long> scanCounts = new ConcurrentHashMap<>();
   private int sampledCount;
   private int sampledCharacters;
 
@@ -104,6 +109,7 @@ final class ReportSender {
     String detail =
         response.isSuccessful() ? body.substring(Math.max(0, body.lastIndexOf("\"stats\""))) : body;
     Entry.Outcome outcome = classifyResponse(response);
+    addScanCounts(detail);
     recordReport(
         new Entry.SlowReport(
             scheduledMs,
@@ -119,6 +125,16 @@ final class ReportSender {
           .writeOptionalEntry(
               new Entry.Answer(
                   receivedMs, /* isFinal= */ false, query.request(), response.parseJson()));
+    }
+  }
+
+  private void addScanCounts(String stats) {
+    for (Matcher matcher = SCAN_COUNT.matcher(stats); matcher.find(); ) {
+      long rowCount = Long.parseLong(matcher.group(2));
+      scanCounts.merge(matcher.group(1), rowCount, Long::sum);
+      if (rowCount > 0 && matcher.group(1).startsWith("serving")) {
+        scanCounts.merge(Entry.Reports.TABLE_READERS, 1L, Long::sum);
+      }
     }
   }
 
@@ -182,6 +198,7 @@ final class ReportSender {
                 List.copyOf(firstMisses.values()),
                 missesByCode,
                 missesByCoordinator,
-                missesBySecond));
+                missesBySecond,
+                scanCounts));
   }
 }

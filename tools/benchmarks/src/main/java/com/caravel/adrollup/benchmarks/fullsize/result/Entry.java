@@ -146,8 +146,12 @@ public sealed interface Entry {
       List<SlowReport> misses,
       Map<String, Long> missesByCode,
       Map<String, Long> missesByCoordinator,
-      Map<Long, Long> missesBySecond)
-      implements Entry {}
+      Map<Long, Long> missesBySecond,
+      Map<String, Long> scanCounts)
+      implements Entry {
+    /** The key in scanCounts of the answers that read serving tables. Others are of stats. */
+    public static final String TABLE_READERS = "table_readers";
+  }
 
   /** An answer to check, received at timeMs. A final one must count every event of the plan. */
   record Answer(long timeMs, boolean isFinal, JsonNode request, JsonNode response)

@@ -39,6 +39,7 @@ public record Summary(Results results) {
     printIncidents(output);
     new TimeTable(results).printTo(output);
     new LatencyTables(results).printReports(output);
+    new ScanTable(results).printTo(output);
     new LatencyTables(results).printIngest(output);
     new MachineTables(results).printFaults(output);
     new MachineTables(results).printLag(output);

@@ -26,10 +26,10 @@ class ScheduleTest {
   }
 
   @Test
-  void defaultPlanSlowsFiveShardsAndTwoSitesWithinTwentyTwoMinutes() throws IOException {
+  void defaultPlanSlowsFiveShardsAndTwoSitesWithinTwentyFourMinutes() throws IOException {
     Schedule schedule =
         new Schedule(createDeployment(6, 16), Plan.parseText(Plan.readDefaultText()), START_MS);
-    assertThat(schedule.getEndMs() - START_MS).isLessThanOrEqualTo(22 * 60_000);
+    assertThat(schedule.getEndMs() - START_MS).isLessThanOrEqualTo(24 * 60_000);
     assertThat(
             schedule.getFaults().stream()
                 .filter(

@@ -207,7 +207,8 @@ class SummaryTest {
             List.of(),
             Map.of(),
             Map.of(),
-            Map.of()));
+            Map.of(),
+            Map.of(Entry.Reports.TABLE_READERS, 7L)));
     createSummary().printTables(new PrintWriter(text));
     assertThat(text.toString())
         .contains(
@@ -218,6 +219,7 @@ class SummaryTest {
             "| peak | 100 | 20 / inf | 20 / inf | - |",
             "| peak, to healthy nodes | 98 | 20 / 50 |",
             "| peak | 3% | 3% / - / - | 2 | 0 | 0 | 1 | 9.8 | 3 / 3 |",
+            "| peak | 7.1% |",
             "| 40 / 40 |",
             "| peak | pause central-1 | 2 | - | 9 | 4 |",
             "| 0.50 | 0 | 500 |");
