@@ -18,6 +18,12 @@ public final class ByteSlices {
     return (long) WORD.get(bytes, offset);
   }
 
+  /** Returns the mask of a word's first byteCount bytes. byteCount may be outside [0, 8]. */
+  public static long getWordMask(int byteCount) {
+    int halfShift = Math.min(Math.max(byteCount, 0), Long.BYTES) * (Byte.SIZE / 2);
+    return ~(-1L << halfShift << halfShift);
+  }
+
   public static boolean isAscii(byte[] bytes, int start, int end) {
     long bits = 0;
     int offset = start;

@@ -24,6 +24,7 @@ public final class EventReader {
 
   private final EventRecord event = new EventRecord(ReadOptions.DEFAULTS, EventRules.UNRESTRICTED);
   private final JsonEventParser jsonParser = new JsonEventParser(event);
+  private final FlatLineParser flatParser = new FlatLineParser(jsonParser, event);
   private final Utf8Buffer jsonText = new Utf8Buffer();
 
   private EventReader() {}
@@ -73,9 +74,14 @@ public final class EventReader {
     EventReader reader = POOL.acquire();
     reader.event.configure(options, rules);
     reader.jsonParser.configure(options);
+    reader.flatParser.configure(options);
     switch (format) {
       case NDJSON ->
-          new NdjsonReader(reader.jsonParser, reader.event, reader.jsonText.open(input, charset))
+          new NdjsonReader(
+                  reader.jsonParser,
+                  reader.flatParser,
+                  reader.event,
+                  reader.jsonText.open(input, charset))
               .readLines(sink);
       case JSON ->
           new JsonDocumentReader(

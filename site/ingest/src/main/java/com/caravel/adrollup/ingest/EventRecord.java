@@ -150,6 +150,13 @@ public final class EventRecord {
     }
   }
 
+  /** Sets field to a value that {@link #getLong} returned for the same text in this input. */
+  void setParsedValue(EventField field, long value) {
+    if (markPresent(field)) {
+      values[field.index] = value;
+    }
+  }
+
   /** Records that field is null, which gives it its default. */
   void setNull(EventField field) {
     markPresent(field);

@@ -83,6 +83,15 @@ final class JsonEventParser {
     newOptions.ignoredFields().forEach(name -> addKey(name, null));
   }
 
+  JsonKey getObjectStart() {
+    return objectStart;
+  }
+
+  /** Returns the key of a field or of an ignored name, or null if name is unknown. */
+  @Nullable JsonKey findKey(String name) {
+    return keysByName.get(name);
+  }
+
   /**
    * Passes a reader of utf8[start, end) to action.
    *

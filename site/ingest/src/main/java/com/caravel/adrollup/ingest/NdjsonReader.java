@@ -15,22 +15,53 @@ final class NdjsonReader {
       "The line has several objects that a carriage return (CR) separates, but lines must end with"
           + " LF or CRLF. Convert them, or use --format json or Content-Type application/json";
 
+  private static final int MAX_BACKOFF_SHIFT = 5;
+
+  /** The buffer is refilled below this many bytes, so that few lines are cut off at its end. */
+  private static final int MIN_BUFFERED_BYTES = 2 << 10;
+
   private final JsonEventParser parser;
+  private final FlatLineParser flatParser;
   private final EventRecord event;
   private final Utf8Buffer text;
   private final Supplier<String> lineText = this::getLineText;
   private int lineEnd;
 
-  NdjsonReader(JsonEventParser parser, EventRecord event, Utf8Buffer text) {
+  // After consecutive lines that are not flat, an exponential backoff skips the fast path.
+  private int failureCount;
+  private long nextAttemptLine;
+
+  NdjsonReader(
+      JsonEventParser parser, FlatLineParser flatParser, EventRecord event, Utf8Buffer text) {
     this.parser = parser;
+    this.flatParser = flatParser;
     this.event = event;
     this.text = text;
   }
 
   void readLines(EventSink sink) throws IOException {
     for (long line = 1; text.start < text.end || !text.isInputEnded(); line++) {
-      readLine(line, sink);
+      if (line < nextAttemptLine || !tryReadFlatLine(line, sink)) {
+        readLine(line, sink);
+      }
     }
+  }
+
+  private boolean tryReadFlatLine(long line, EventSink sink) throws IOException {
+    if (text.end - text.start < MIN_BUFFERED_BYTES && !text.isInputEnded()) {
+      text.fillBuffer();
+    }
+    lineEnd = flatParser.parseObject(text.bytes, text.start, text.end);
+    if (lineEnd == FlatLineParser.UNSUPPORTED
+        || !(lineEnd < text.end ? text.bytes[lineEnd] == '\n' : text.isInputEnded())) {
+      event.clear();
+      nextAttemptLine = line + (1 << Math.min(failureCount++ / 2, MAX_BACKOFF_SHIFT));
+      return false;
+    }
+    failureCount = 0;
+    event.finishRecord(line, sink, lineText);
+    text.start = Math.min(lineEnd + 1, text.end);
+    return true;
   }
 
   private void readLine(long line, EventSink sink) throws IOException {

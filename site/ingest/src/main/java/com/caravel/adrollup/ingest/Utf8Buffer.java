@@ -16,7 +16,10 @@ final class Utf8Buffer {
   /** Stands for bytes that another charset cannot decode. JSON permits it nowhere. */
   static final char SUBSTITUTE = 0x1A;
 
-  private final byte[] initialBytes = new byte[64 << 10];
+  /** The number of bytes, of any value, that the array has after the text. */
+  static final int PADDING_BYTES = 64;
+
+  private final byte[] initialBytes = new byte[(64 << 10) + PADDING_BYTES];
   private InputStream input = InputStream.nullInputStream();
   private boolean isInputEnded;
 
@@ -56,11 +59,12 @@ final class Utf8Buffer {
     end -= start;
     System.arraycopy(bytes, start, bytes, 0, end);
     start = 0;
-    if (end == bytes.length) {
-      bytes = Arrays.copyOf(bytes, 2 * end);
+    if (end == bytes.length - PADDING_BYTES) {
+      bytes = Arrays.copyOf(bytes, 2 * end + PADDING_BYTES);
     }
-    end += input.readNBytes(bytes, end, bytes.length - end);
-    isInputEnded = end < bytes.length;
+    int capacity = bytes.length - PADDING_BYTES;
+    end += input.readNBytes(bytes, end, capacity - end);
+    isInputEnded = end < capacity;
   }
 
   /** Consumes the text up to and including the next line feed, however long it is. */

@@ -31,7 +31,7 @@ final class JsonConformanceTest {
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
-  private static final List<String> FRAGMENTS =
+  static final List<String> FRAGMENTS =
       List.of(
           "",
           "",
@@ -76,7 +76,7 @@ final class JsonConformanceTest {
           "\355\240\200",
           "\364\220\200\200",
           "\177");
-  private static final List<String> LINES =
+  static final List<String> LINES =
       new String(
               new DeliveryPlan(
                       new EventGenerator(

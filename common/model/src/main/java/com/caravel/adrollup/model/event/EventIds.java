@@ -2,6 +2,10 @@ package com.caravel.adrollup.model.event;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.caravel.adrollup.model.ByteSlices;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
 
@@ -37,9 +41,11 @@ public final class EventIds {
   private static final int UUID_TEXT_BYTES = 36;
   private static final int UUID_PAYLOAD_BYTES = 16;
   private static final int[] UUID_HYPHEN_OFFSETS = {8, 13, 18, 23};
-  private static final int[] UUID_PAIR_OFFSETS = {
-    0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34
-  };
+
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x8080808080808080L;
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   private static final int LOWER_CASE = 0x100;
   private static final int UPPER_CASE = 0x200;
@@ -166,11 +172,38 @@ public final class EventIds {
   }
 
   private static int packUuid(byte[] text, int start, byte[] target, int targetStart) {
-    int flags = 0;
-    for (int index = 0; index < UUID_PAYLOAD_BYTES; index++) {
-      flags |= packPair(text, start + UUID_PAIR_OFFSETS[index], target, targetStart + index);
-    }
-    return flags;
+    return packWord(ByteSlices.readWord(text, start), target, targetStart)
+        | packWord(joinQuadruples(text, start + 9), target, targetStart + 4)
+        | packWord(joinQuadruples(text, start + 19), target, targetStart + 8)
+        | packWord(ByteSlices.readWord(text, start + 28), target, targetStart + 12);
+  }
+
+  /** Returns the four bytes at text[start], and the four after the hyphen that follows them. */
+  private static long joinQuadruples(byte[] text, int start) {
+    return Integer.toUnsignedLong((int) INT.get(text, start))
+        | (long) (int) INT.get(text, start + 5) << 32;
+  }
+
+  /** Packs eight digits into four bytes, and returns their case flags. */
+  private static int packWord(long digits, byte[] target, int targetPosition) {
+    long letterBits = markRange(digits | (0x20 * LOW_BITS), 'a', 'f');
+    long invalidBits = (~(letterBits | markRange(digits, '0', '9')) | digits) & HIGH_BITS;
+    long nibbles = (digits & (0x0F * LOW_BITS)) + 9 * (letterBits >>> 7);
+    long pairs = ((nibbles << 4) | (nibbles >>> 8)) & 0x00FF00FF00FF00FFL;
+    long quadruples = (pairs | (pairs >>> 8)) & 0x0000FFFF0000FFFFL;
+    INT.set(target, targetPosition, (int) (quadruples | (quadruples >>> 16)));
+    // The shift moves each byte's case bit to its highest one.
+    return getFlagUnlessZero((letterBits & (digits << 2)) | invalidBits, LOWER_CASE)
+        | getFlagUnlessZero((letterBits & ~(digits << 2)) | invalidBits, UPPER_CASE);
+  }
+
+  /** Returns the high bit of each byte in [first, last], if all bytes of word are ASCII. */
+  private static long markRange(long word, char first, char last) {
+    return (word + (0x80 - first) * LOW_BITS) & ~(word + (0x7F - last) * LOW_BITS) & HIGH_BITS;
+  }
+
+  private static int getFlagUnlessZero(long bits, int flag) {
+    return (int) ((bits | -bits) >> 63) & flag;
   }
 
   private static int packHex(byte[] text, int start, int end, byte[] target, int targetStart) {
@@ -180,6 +213,10 @@ public final class EventIds {
     if ((end - start) % 2 != 0) {
       flags = DIGITS[text[position++] & 0xFF];
       target[targetPosition++] = (byte) flags;
+    }
+    for (; position <= end - Long.BYTES; position += Long.BYTES) {
+      flags |= packWord(ByteSlices.readWord(text, position), target, targetPosition);
+      targetPosition += Integer.BYTES;
     }
     for (; position < end; position += 2) {
       flags |= packPair(text, position, target, targetPosition++);

@@ -2,7 +2,9 @@ package com.caravel.adrollup.model.event;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +23,39 @@ class EventIdsTest {
   })
   void packsHexadecimalText(String id, int expectedLength) {
     assertThat(EventIds.encode(id)).hasSize(expectedLength);
+  }
+
+  @Test
+  void selectsTheSpecifiedTagForEveryByteAtEveryOffset() {
+    String uuid = "01234567-89ab-cdef-0123-456789abcdef";
+    byte[] encoded = new byte[EventIds.MAX_ENCODED_BYTES];
+    for (String id :
+        List.of(
+            uuid, uuid.toUpperCase(Locale.ROOT), "9".repeat(18), "f".repeat(19), "A0".repeat(8))) {
+      for (int offset = 0; offset < id.length(); offset++) {
+        for (int value = 0; value < 256; value++) {
+          byte[] bytes = id.getBytes(StandardCharsets.ISO_8859_1);
+          bytes[offset] = (byte) value;
+          String text = new String(bytes, StandardCharsets.ISO_8859_1);
+          int end = EventIds.encode(bytes, 0, bytes.length, encoded, 0);
+          assertThat((int) encoded[0]).as(text).isEqualTo(computeExpectedTag(text));
+          if (value < 0x80) {
+            assertThat(EventIds.decode(encoded, 0, end)).isEqualTo(text);
+          }
+        }
+      }
+    }
+  }
+
+  private static int computeExpectedTag(String text) {
+    String shape = text.replaceAll("[0-9a-fA-F]", "0");
+    boolean isUuid = shape.equals("00000000-0000-0000-0000-000000000000");
+    boolean hasUpperCase = !text.equals(text.toLowerCase(Locale.ROOT));
+    if (!(isUuid || shape.matches("0+"))
+        || (hasUpperCase && !text.equals(text.toUpperCase(Locale.ROOT)))) {
+      return 0;
+    }
+    return (isUuid ? 2 : 4 + 2 * (text.length() % 2)) + (hasUpperCase ? 1 : 0);
   }
 
   @Test
