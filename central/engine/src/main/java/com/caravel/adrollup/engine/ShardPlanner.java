@@ -16,7 +16,6 @@ import com.caravel.adrollup.model.query.QueryLimits;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ShiftedRange;
 import com.caravel.adrollup.model.query.TimeRange;
-import com.caravel.adrollup.store.Measure;
 import com.caravel.adrollup.store.RowCondition;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
@@ -90,7 +89,7 @@ final class ShardPlanner {
               ? ScanRequest.Detail.EVENTS
               : query.readsEventType() ? ScanRequest.Detail.SUMS_BY_TYPE : ScanRequest.Detail.SUMS,
           condition,
-          nonZeroSums.stream().map(sum -> Measure.valueOf(sum.name())).collect(Collectors.toSet()));
+          nonZeroSums.stream().map(Metric::getMeasure).collect(Collectors.toSet()));
     }
   }
 

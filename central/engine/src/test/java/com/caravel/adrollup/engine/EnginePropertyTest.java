@@ -34,7 +34,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -193,7 +192,7 @@ class EnginePropertyTest {
         request
             .putArray("order_by")
             .addObject()
-            .put("field", metric.name().toLowerCase(Locale.ROOT))
+            .put("field", metric.getFieldName())
             .put("direction", "desc");
         ReportQuery query = ReportQueryParser.parseQuery(request.toString());
         PartialResult report =
@@ -224,7 +223,7 @@ class EnginePropertyTest {
     ShardEngine engine =
         new ShardEngine(
             loop, new Resources(160_000, TINY_TUNING), new ReportGatherer(loop, 400, 1));
-    for (Metric metric : Metric.values()) {
+    for (Metric metric : Metric.BUILT_IN) {
       for (String direction : List.of("asc", "desc")) {
         ObjectNode request =
             Json.MAPPER

@@ -26,7 +26,6 @@ import com.caravel.adrollup.workload.reference.RowComparison;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -161,7 +160,7 @@ class MergePropertyTest {
             .distinct()
             .toList();
     keys.forEach(request.putArray("group_by")::add);
-    List<String> metrics = Arrays.stream(Metric.values()).map(Metric::getFieldName).toList();
+    List<String> metrics = Metric.BUILT_IN.stream().map(Metric::getFieldName).toList();
     request.putArray("metrics").add(selectElement(metrics, random));
     Stream.generate(() -> selectElement(random.nextInt(4) == 0 ? keys : metrics, random))
         .limit(random.nextInt(4))

@@ -21,7 +21,6 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -157,7 +156,7 @@ class ServingPropertyTest {
   }
 
   private static boolean hasDimensions(Event event, JsonNode row) {
-    return Stream.of(Dimension.values())
+    return Dimension.BUILT_IN.stream()
         .allMatch(
             dimension ->
                 !row.has(dimension.getFieldName())

@@ -20,15 +20,15 @@ import com.caravel.adrollup.model.query.TimeGrain;
 import com.caravel.adrollup.serving.build.TableBuilder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** Random events without any hierarchy, and their sums in the forms that tables take. */
 final class TestEvents {
-  static final List<Dimension> ALL_DIMENSIONS = List.of(Dimension.values());
+  static final List<Dimension> ALL_DIMENSIONS = Dimension.BUILT_IN;
 
   private static final List<String> TEXT_PREFIXES =
       List.of("", "a", "a\0", "ab", "\u00e9", "\ud83d\ude00", "\uffee");
@@ -172,8 +172,8 @@ final class TestEvents {
   }
 
   private static Map<Metric, SumColumn> createSums(List<Event> events, int sign) {
-    Map<Metric, SumColumn> sums = new EnumMap<>(Metric.class);
-    for (Metric metric : Metric.values()) {
+    Map<Metric, SumColumn> sums = new TreeMap<>();
+    for (Metric metric : Metric.BUILT_IN) {
       if (!metric.isRatio()) {
         sums.put(
             metric,
@@ -185,12 +185,7 @@ final class TestEvents {
   }
 
   private static long readSum(Event event, Metric sum) {
-    return switch (sum) {
-      case COST_MICROS -> event.costMicros();
-      case REVENUE_MICROS -> event.revenueMicros();
-      case EVENTS -> 1;
-      default -> Metric.SUMS.indexOf(sum) == event.type().getCode() ? 1 : 0;
-    };
+    return sum == Metric.EVENTS ? 1 : event.getMeasure(sum.getMeasure());
   }
 
   private int drawSkewed(int count) {

@@ -8,7 +8,6 @@ import com.caravel.adrollup.model.query.Metric;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -39,7 +38,7 @@ record TestRequests(RandomGenerator random, List<Event> events, long fromMs, lon
     for (int count = random.nextInt(3); count > 0; count--) {
       request.withArrayProperty("filters").add(createFilter(2));
     }
-    List<String> metricNames = Arrays.stream(Metric.values()).map(Metric::getFieldName).toList();
+    List<String> metricNames = Metric.BUILT_IN.stream().map(Metric::getFieldName).toList();
     drawSubset(metricNames, 1 + random.nextInt(5)).forEach(request.putArray("metrics")::add);
     while (random.nextInt(4) == 0) {
       request
@@ -111,7 +110,7 @@ record TestRequests(RandomGenerator random, List<Event> events, long fromMs, lon
               .put("dimension", "type")
               .put("op", "in")
               .putArray("values")
-              .add(drawElement(List.of(EventType.values())).getApiName());
+              .add(drawElement(EventType.BUILT_IN).getApiName());
       default -> {
         Dimension dimension = drawElement(TestEvents.ALL_DIMENSIONS);
         List<String> operators = List.of("in", "not_in", "in", "starts_with", "contains");

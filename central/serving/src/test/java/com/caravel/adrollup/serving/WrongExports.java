@@ -1,6 +1,6 @@
 package com.caravel.adrollup.serving;
 
-import com.caravel.adrollup.store.Measure;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanSource;
 import com.caravel.adrollup.store.SealedRows;

@@ -1,15 +1,16 @@
 package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.Measure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -25,16 +26,16 @@ public final class RollupVerifier {
   private static final int BATCH_ROW_COUNT = Scan.MAX_BATCH_ROW_COUNT;
 
   private final ReadBuffers buffers = new ReadBuffers();
-  private final Map<Measure, Long> measureFactors = new EnumMap<>(Measure.class);
-  private final Map<Dimension, Long> dimensionFactors = new EnumMap<>(Dimension.class);
+  private final Map<Measure, Long> measureFactors = new TreeMap<>();
+  private final Map<Dimension, Long> dimensionFactors = new TreeMap<>();
   private final int[] codes = new int[BATCH_ROW_COUNT];
   private final long[] values = new long[BATCH_ROW_COUNT];
   private final long[] weights = new long[BATCH_ROW_COUNT];
 
   public RollupVerifier(RandomGenerator random) {
-    Arrays.stream(Measure.values())
+    Measure.BUILT_IN.stream()
         .forEach(measure -> measureFactors.put(measure, random.nextLong() | 1));
-    Arrays.stream(Dimension.values())
+    Dimension.BUILT_IN.stream()
         .forEach(dimension -> dimensionFactors.put(dimension, random.nextLong() | 1));
   }
 
@@ -104,7 +105,7 @@ public final class RollupVerifier {
   private void addBatch(
       Scan scan, int startRow, int rowCount, List<RollupSet.Cells> groupings, long[] checksums) {
     computeWeights(scan, startRow, rowCount);
-    Map<Dimension, long[]> termsByDimension = new EnumMap<>(Dimension.class);
+    Map<Dimension, long[]> termsByDimension = new TreeMap<>();
     Map<List<Long>, long[]> timesByCells = new HashMap<>();
     for (int index = 0; index < checksums.length; index++) {
       RollupSet.Cells grouping = groupings.get(index);

@@ -2,9 +2,9 @@ package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.model.event.Dimension;
 import java.util.BitSet;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
@@ -46,7 +46,7 @@ public sealed interface RowCondition {
   }
 
   default Set<Dimension> getDimensions() {
-    Set<Dimension> dimensions = EnumSet.noneOf(Dimension.class);
+    Set<Dimension> dimensions = new TreeSet<>();
     switch (this) {
       case Junction junction ->
           junction.operands().forEach(operand -> dimensions.addAll(operand.getDimensions()));

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.Measure;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;

@@ -15,7 +15,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -118,7 +117,7 @@ class DictionaryPurgeTest {
 
   /** Decodes every value, because compression can hide one from a search of the bytes. */
   private static boolean hasSecret(StoreDictionary dictionary) {
-    return Arrays.stream(Dimension.values())
+    return Dimension.BUILT_IN.stream()
         .flatMap(
             dimension ->
                 IntStream.range(0, dictionary.getValueCount(dimension))

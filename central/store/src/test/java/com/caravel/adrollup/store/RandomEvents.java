@@ -57,7 +57,7 @@ final class RandomEvents {
     return Event.builder(
             createId(),
             timeMs,
-            EventType.fromCode(random.nextInt(EventType.COUNT)),
+            EventType.fromCode(random.nextInt(EventType.BUILT_IN_COUNT)),
             selectAdvertiser())
         .setCampaign(random.nextInt(3))
         .setAdGroup(random.nextInt(2))

@@ -118,7 +118,7 @@ class ShardStoreTest {
                     new ScanRequest(
                         advertiser, fromMs, toMs, dimensions, ScanRequest.SINGLE_BUCKET, false)))
             .as("%s", dimensions)
-            .hasSize(EventType.COUNT)
+            .hasSize(EventType.BUILT_IN_COUNT)
             .allMatch(Scan::isRollup);
       }
     }

@@ -8,19 +8,20 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventIdentity;
 import com.caravel.adrollup.model.event.IdentityHash;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.topology.HashRange;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
@@ -102,7 +103,7 @@ final class StoreModel {
     int[] rows = Arrays.copyOf(positions, scan.selectRows(buffers, startRow, rowCount, positions));
     List<List<Object>> keys = readKeys(scan, buffers, startRow, rowCount, rows, request);
     long[] values = new long[rowCount];
-    for (Measure measure : Measure.values()) {
+    for (Measure measure : Measure.BUILT_IN) {
       int magnitudeBits = scan.readMeasure(buffers, measure, startRow, rowCount, values);
       int actualBits = 0;
       for (int row : rows) {
@@ -232,10 +233,10 @@ final class StoreModel {
     long fromMs =
         RandomEvents.FIRST_TIME_MS + random.nextLong(-1, RandomEvents.SPAN_MS / stepMs) * stepMs;
     long toMs = fromMs + random.nextLong(1 + RandomEvents.SPAN_MS / stepMs) * stepMs;
-    Set<Dimension> dimensions = EnumSet.noneOf(Dimension.class);
+    Set<Dimension> dimensions = new TreeSet<>();
     random
-        .ints(random.nextInt(3), 0, Dimension.values().length)
-        .mapToObj(List.of(Dimension.values())::get)
+        .ints(random.nextInt(3), 0, Dimension.BUILT_IN.size())
+        .mapToObj(Dimension.BUILT_IN::get)
         .forEach(dimensions::add);
     long widthMs = random.nextBoolean() ? 3_600_000 : 86_400_000;
     long offsetMs = random.nextBoolean() ? 0 : 900_000L * random.nextInt(40);

@@ -11,11 +11,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdEvent {
   public enum Type {
-    IMPRESSION,
-    CLICK,
-    CONVERSION;
+    IMPRESSION(EventType.IMPRESSION),
+    CLICK(EventType.CLICK),
+    CONVERSION(EventType.CONVERSION);
 
-    final EventType modelType = EventType.valueOf(name());
+    @SuppressWarnings("ImmutableEnumChecker")
+    final EventType modelType;
+
+    Type(EventType modelType) {
+      this.modelType = modelType;
+    }
   }
 
   final String eventId;

@@ -13,6 +13,7 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -83,7 +84,7 @@ final class FakeNode implements AutoCloseable {
                 new AdEvent(
                     event.eventId(),
                     event.eventTimeMs(),
-                    AdEvent.Type.valueOf(event.type().name()),
+                    AdEvent.Type.valueOf(event.type().getApiName().toUpperCase(Locale.ROOT)),
                     event.advertiser()))
         .map(event -> event.toJson() + "\n")
         .collect(Collectors.joining());

@@ -3,6 +3,7 @@ package com.caravel.adrollup.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.MemoryStorage;
 import java.io.IOException;
@@ -25,7 +26,8 @@ class LocationOwnerTest {
           first.shards(),
           first.settings(),
           first.dataLosses(),
-          first.retiredGroups());
+          first.retiredGroups(),
+          Schema.BUILT_IN);
 
   @Test
   void secondClusterNeitherWritesNorImportsBeforeTheFirstBackup() throws IOException {

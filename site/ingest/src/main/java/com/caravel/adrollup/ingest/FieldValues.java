@@ -12,7 +12,7 @@ import java.util.Arrays;
 /** Parses the canonical text of field values. Valid integers and types allocate nothing. */
 final class FieldValues {
   private static final char[][] TYPE_NAMES_BY_CODE =
-      Arrays.stream(EventType.values())
+      EventType.BUILT_IN.stream()
           .map(type -> type.getApiName().toCharArray())
           .toArray(char[][]::new);
   private static final char[][] BOOLEAN_NAMES = {"false".toCharArray(), "true".toCharArray()};

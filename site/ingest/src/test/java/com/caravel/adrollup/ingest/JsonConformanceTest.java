@@ -193,7 +193,7 @@ final class JsonConformanceTest {
         .isEqualTo(event.costMicros());
     assertThat(toDecimal(expected.get("revenue_micros")).longValueExact())
         .isEqualTo(event.revenueMicros());
-    for (Dimension dimension : Dimension.values()) {
+    for (Dimension dimension : Dimension.BUILT_IN) {
       JsonNode value = expected.get(dimension.getFieldName());
       if (event.getValue(dimension) instanceof Long actual) {
         assertThat(actual).isEqualTo(toDecimal(value).longValueExact());

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.fuzzing;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
-import com.caravel.adrollup.store.Measure;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.SnapshotDescriptor;
@@ -154,7 +154,7 @@ final class DataFileTarget implements FuzzTarget {
       long[] columnValues = new long[rowCount];
       scan.readTimesMs(buffers, row, rowCount, columnValues);
       Arrays.stream(columnValues).forEach(values);
-      for (Measure measure : Measure.values()) {
+      for (Measure measure : Measure.BUILT_IN) {
         scan.readMeasure(buffers, measure, row, rowCount, columnValues);
         Arrays.stream(columnValues).forEach(values);
       }

@@ -109,11 +109,9 @@ public final class EventGenerator {
     Catalog.Placement placement = catalog.samplePlacement(random);
     long priceMicros = (long) ad.baseCostMicros() + random.nextInt(ad.baseCostMicros());
     long costMicros =
-        switch (type) {
-          case IMPRESSION -> priceMicros;
-          case CLICK -> priceMicros * 100;
-          case CONVERSION -> 0;
-        };
+        type == EventType.IMPRESSION
+            ? priceMicros
+            : type == EventType.CLICK ? priceMicros * 100 : 0;
     return new GeneratedEvent(
         idHighBits,
         idLowBits,

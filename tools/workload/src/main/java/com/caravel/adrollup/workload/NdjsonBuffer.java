@@ -20,7 +20,7 @@ public final class NdjsonBuffer {
   private static final byte[] REVENUE_PREFIX = encodeText(",\"revenue_micros\":");
   private static final byte[] LINE_SUFFIX = encodeText("}\n");
   private static final byte[][] TYPE_MEMBERS =
-      Arrays.stream(EventType.values())
+      EventType.BUILT_IN.stream()
           .map(type -> encodeText(",\"type\":\"" + type.getApiName() + "\""))
           .toArray(byte[][]::new);
   // Last in, first out, so that the buffer in use is likely to be in a CPU cache.

@@ -46,7 +46,7 @@ public final class CorrectionTotals {
     }
     Map<String, BigInteger> changes =
         changesByAdvertiser.computeIfAbsent(event.advertiser(), _ -> new LinkedHashMap<>());
-    for (EventType type : EventType.values()) {
+    for (EventType type : EventType.BUILT_IN) {
       changes.merge(
           type.getApiName() + "s", type == event.type() ? sign : BigInteger.ZERO, BigInteger::add);
     }

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -30,8 +31,11 @@ public final class LoadInputs {
   static final Path STANDARD_INPUT = Path.of("-");
 
   private static final List<AdEvent.Type> TYPES_BY_CODE =
-      IntStream.range(0, EventType.COUNT)
-          .mapToObj(code -> AdEvent.Type.valueOf(EventType.fromCode(code).name()))
+      IntStream.range(0, EventType.BUILT_IN_COUNT)
+          .mapToObj(
+              code ->
+                  AdEvent.Type.valueOf(
+                      EventType.fromCode(code).getApiName().toUpperCase(Locale.ROOT)))
           .toList();
 
   private final Map<Path, Long> sizesByFile;

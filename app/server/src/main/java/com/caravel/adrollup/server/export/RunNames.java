@@ -108,7 +108,8 @@ record RunNames(List<Long> nameIndex, BlockReader reader) implements CatalogName
 
   private static int hashId(Dimension dimension, long id) {
     return (int)
-        (((id + dimension.name().hashCode()) * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - ID_HASH_BITS));
+        (((id + dimension.getFieldName().hashCode()) * 0x9E3779B97F4A7C15L)
+            >>> (Long.SIZE - ID_HASH_BITS));
   }
 
   private static void flushBlock(ByteArrayOutputStream block, int minBytes, BlockFile names) {

@@ -9,13 +9,13 @@ import com.caravel.adrollup.query.output.RowWriter;
 import com.caravel.adrollup.query.result.ReportRow;
 import com.caravel.adrollup.server.auth.Principal;
 import java.io.IOException;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +80,7 @@ public final class CatalogNames implements ReportNames, AutoCloseable {
 
   /** Returns the index in group_by of each dimension whose ids can have names. */
   public static Map<Dimension, Integer> findKeyIndexes(ReportQuery query) {
-    Map<Dimension, Integer> indexes = new EnumMap<>(Dimension.class);
+    Map<Dimension, Integer> indexes = new TreeMap<>();
     for (Dimension dimension : query.getGroupDimensions()) {
       if (dimension.isNumeric()) {
         indexes.put(dimension, query.groupBy().indexOf(new DimensionKey(dimension)));

@@ -68,7 +68,7 @@ class RepeatFinderTest {
         assertFindsExpectedCopies(finders.get(round));
       }
       List<Event> copies = listExpectedCopies(new TimeRange(0, Long.MAX_VALUE));
-      assertThat(copies).extracting(Event::type).contains(EventType.values());
+      assertThat(copies).extracting(Event::type).containsAll(EventType.BUILT_IN);
       List<Event> marchCopies =
           listExpectedCopies(PERIODS.getLast()).stream()
               .filter(event -> event.advertiser() == 1)

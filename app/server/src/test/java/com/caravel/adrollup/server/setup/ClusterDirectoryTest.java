@@ -33,9 +33,7 @@ class ClusterDirectoryTest {
       Files.createFile(directory.getNodeConfigFile(name));
     }
     SiteGroup group = new SiteGroup("west", "west", names, GroupState.ACTIVE);
-    Topology before =
-        new Topology(
-            "test", 1, nodes, List.of(group), List.of(), Settings.DEFAULTS, List.of(), List.of());
+    Topology before = new Topology("test", 1, nodes, List.of(group), List.of(), Settings.DEFAULTS);
     // At level 1, earlier releases recorded no nodes.
     Topology removed =
         new TopologyBuilder(before)

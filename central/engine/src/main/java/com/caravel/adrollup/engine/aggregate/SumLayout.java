@@ -5,9 +5,9 @@ import com.caravel.adrollup.engine.scan.RowBatch;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The columns of a group's running sums, which are stored row by row in a {@code long[]}: three
@@ -186,7 +186,7 @@ final class SumLayout {
 
   /** Converts the first {@code groupCount} groups of {@code sums} to result columns. */
   Map<Metric, SumColumn> materializeSums(long[] sums, int groupCount) {
-    Map<Metric, SumColumn> columns = new EnumMap<>(Metric.class);
+    Map<Metric, SumColumn> columns = new TreeMap<>();
     for (Metric metric : requiredSums) {
       int column = getColumn(metric);
       long[] values = new long[groupCount];

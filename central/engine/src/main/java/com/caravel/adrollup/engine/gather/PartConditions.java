@@ -7,6 +7,7 @@ import com.caravel.adrollup.model.query.ReportQuery;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Derives from {@code having} what one shard's part of a group must satisfy. */
@@ -16,6 +17,9 @@ final class PartConditions {
 
   /** Below this, a double has every integer. */
   private static final double MAX_EXACT_SUM = 1L << 52;
+
+  private static final Set<Metric> ZERO_FOR_IMPRESSION =
+      Set.of(Metric.CLICKS, Metric.CONVERSIONS, Metric.REVENUE_MICROS, Metric.CTR, Metric.ROAS);
 
   private PartConditions() {}
 
@@ -120,10 +124,10 @@ final class PartConditions {
 
   /** Where there are many groups, most parts are one impression without revenue. */
   private static boolean acceptsEverySingleImpression(MetricCondition condition) {
-    return switch (condition.metric()) {
-      case IMPRESSIONS, EVENTS -> condition.acceptsSum(1);
-      case CLICKS, CONVERSIONS, REVENUE_MICROS, CTR, ROAS -> acceptsZero(condition);
-      case COST_MICROS, CPC_MICROS, CPM_MICROS, CPA_MICROS, CONVERSION_RATE -> false;
-    };
+    Metric metric = condition.metric();
+    if (metric == Metric.IMPRESSIONS || metric == Metric.EVENTS) {
+      return condition.acceptsSum(1);
+    }
+    return ZERO_FOR_IMPRESSION.contains(metric) && acceptsZero(condition);
   }
 }

@@ -8,9 +8,9 @@ import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
@@ -50,7 +50,7 @@ public final class PartialResult {
       PlanProfile profile) {
     this.rowCount = rowCount;
     this.keys = List.copyOf(keys);
-    this.sums = new EnumMap<>(Metric.class);
+    this.sums = new TreeMap<>();
     this.sums.putAll(sums);
     this.omittedGroupCount = omittedGroupCount;
     this.stats = stats;
@@ -67,7 +67,7 @@ public final class PartialResult {
               || (key instanceof DimensionKey(Dimension dimension) && !dimension.isNumeric());
       keys.add(isText ? new TextColumn(new int[0], new byte[0][]) : new LongColumn(new long[0]));
     }
-    Map<Metric, SumColumn> sums = new EnumMap<>(Metric.class);
+    Map<Metric, SumColumn> sums = new TreeMap<>();
     query.getRequiredSums().forEach(metric -> sums.put(metric, new SumColumn(new long[rowCount])));
     return new PartialResult(rowCount, keys, sums);
   }
@@ -148,7 +148,7 @@ public final class PartialResult {
 
   /** Returns the distinct {@code rows}, in that order. */
   public PartialResult selectRows(int[] rows) {
-    Map<Metric, SumColumn> selectedSums = new EnumMap<>(Metric.class);
+    Map<Metric, SumColumn> selectedSums = new TreeMap<>();
     sums.forEach((metric, column) -> selectedSums.put(metric, column.selectRows(rows)));
     List<KeyColumn> selectedKeys = keys.stream().map(key -> key.selectRows(rows)).toList();
     return new PartialResult(

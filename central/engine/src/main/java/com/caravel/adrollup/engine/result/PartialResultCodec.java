@@ -7,10 +7,10 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -122,7 +122,7 @@ public final class PartialResultCodec {
               ? new LongColumn(readLongs(source, rowCount))
               : readText(source, rowCount));
     }
-    Map<Metric, SumColumn> sums = new EnumMap<>(Metric.class);
+    Map<Metric, SumColumn> sums = new TreeMap<>();
     for (int remaining = source.get(); remaining > 0; remaining--) {
       Metric metric = SUMS.get(source.get());
       SumColumn column = new SumColumn(readLongs(source, rowCount));

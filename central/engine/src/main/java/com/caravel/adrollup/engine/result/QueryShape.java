@@ -1,11 +1,11 @@
 package com.caravel.adrollup.engine.result;
 
+import com.caravel.adrollup.model.query.FieldNames;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.MetricCondition;
 import com.caravel.adrollup.model.query.ReportField;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.SortKey;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -20,7 +20,9 @@ public record QueryShape(
 
     SortKey toSortKey(ReportQuery query) {
       return new SortKey(
-          Stream.<ReportField>concat(query.groupBy().stream(), Arrays.stream(Metric.values()))
+          Stream.<ReportField>concat(
+                  query.groupBy().stream(),
+                  FieldNames.of(query.schema()).getMetrics().values().stream())
               .filter(candidate -> candidate.getFieldName().equals(field))
               .findFirst()
               .orElseThrow(),

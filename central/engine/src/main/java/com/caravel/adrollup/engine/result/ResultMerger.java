@@ -4,10 +4,10 @@ import com.caravel.adrollup.model.query.Metric;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
 /** Adds up results of one query by key value. The inputs' rows are numbered consecutively. */
@@ -94,7 +94,7 @@ public final class ResultMerger {
   /** Adds each row of {@code inputs} to the row that {@code mergedRows} has for it. */
   private static Map<Metric, SumColumn> addSums(
       List<PartialResult> inputs, int[] mergedRows, int mergedRowCount) {
-    Map<Metric, SumColumn> sums = new EnumMap<>(Metric.class);
+    Map<Metric, SumColumn> sums = new TreeMap<>();
     for (Metric metric : inputs.getFirst().sums.keySet()) {
       SumColumn total = new SumColumn(new long[mergedRowCount]);
       int inputRow = 0;

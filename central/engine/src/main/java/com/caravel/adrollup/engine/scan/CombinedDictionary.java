@@ -7,10 +7,10 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.StoreDictionary;
 import java.nio.charset.StandardCharsets;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.ToIntFunction;
@@ -26,7 +26,7 @@ final class CombinedDictionary implements StoreDictionary {
   private static final int MAX_PROBE_COUNT = 16;
 
   private final List<StoreDictionary> generations;
-  private final Map<DimensionGroup, int[]> tupleOffsets = new EnumMap<>(DimensionGroup.class);
+  private final Map<DimensionGroup, int[]> tupleOffsets = new TreeMap<>();
   private final Map<Dimension, Values> valuesByDimension = new ConcurrentHashMap<>();
 
   private final MemoryQuota.Account memory;

@@ -52,7 +52,7 @@ public sealed interface KeyField {
     return switch (key) {
       case DerivedKey.TYPE ->
           new Derived(
-              IntStream.range(0, EventType.COUNT)
+              IntStream.range(0, EventType.BUILT_IN_COUNT)
                   .mapToObj(code -> EventType.fromCode(code).getApiName())
                   .toList(),
               RowBatch::readTypeCodes);

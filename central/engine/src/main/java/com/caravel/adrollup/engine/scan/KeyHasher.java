@@ -8,10 +8,10 @@ import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.store.StoreDictionary;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 
 /** Computes {@link GroupHash}es from codes, and hashes each value about once. Thread-safe. */
@@ -32,7 +32,7 @@ final class KeyHasher {
   private final List<TermReader> readers = new ArrayList<>();
 
   KeyHasher(List<GroupKey> keys, List<KeyField> fields, ScanSet scans) {
-    Map<DimensionGroup, Map<Dimension, Term>> termsByGroup = new EnumMap<>(DimensionGroup.class);
+    Map<DimensionGroup, Map<Dimension, Term>> termsByGroup = new TreeMap<>();
     for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
       KeyField field = fields.get(keyIndex);
       Term term = new Term(field.createHasher(scans), GroupHash.getMultiplier(keyIndex));

@@ -10,7 +10,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.parquet.column.ColumnWriter;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
@@ -24,7 +23,7 @@ final class EventColumns {
   private static final LogicalTypeAnnotation INSTANT =
       LogicalTypeAnnotation.timestampType(true, LogicalTypeAnnotation.TimeUnit.MILLIS);
   private static final List<Binary> TYPE_NAMES =
-      IntStream.range(0, EventType.COUNT)
+      IntStream.range(0, EventType.BUILT_IN_COUNT)
           .mapToObj(code -> toBinary(EventType.fromCode(code).getApiName()))
           .toList();
 
@@ -54,7 +53,7 @@ final class EventColumns {
         new Column(
             createTextType("type"),
             (batch, row, target) -> target.write(TYPE_NAMES.get(batch.getTypeCodes()[row]), 0, 0)));
-    Stream.of(Dimension.values()).map(EventColumns::createDimensionColumn).forEach(columns::add);
+    Dimension.BUILT_IN.stream().map(EventColumns::createDimensionColumn).forEach(columns::add);
     columns.add(
         new Column(
             createLongType("cost_micros"),

@@ -10,6 +10,7 @@ import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.model.query.RequestContext;
 import com.caravel.adrollup.model.query.RequestValue;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.time.Zone;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -81,7 +82,7 @@ public record RawRequest(
     RequestValue type = request.getField("type");
     EventSelector selector =
         new EventSelector(
-            type.isPresent() ? type.asChoice(FieldNames.EVENT_TYPES) : null,
+            type.isPresent() ? type.asChoice(FieldNames.of(Schema.BUILT_IN).getEventTypes()) : null,
             parseEventIds(request.getField("event_id"), request.getField("event_ids")),
             parseIdentities(request.getField("identities"), query.timeZone()),
             parseOrdinal(request.getField("hour_of_day"), 0, 23),
@@ -164,7 +165,7 @@ public record RawRequest(
     value.checkFields(List.of("advertiser", "type", "event_time", "event_id"));
     return new EventIdentity(
         value.getField("advertiser").asInteger(0),
-        value.getField("type").asChoice(FieldNames.EVENT_TYPES),
+        value.getField("type").asChoice(FieldNames.of(Schema.BUILT_IN).getEventTypes()),
         value.getField("event_time").asTimeMs(timeZone),
         parseEventId(value.getField("event_id")));
   }

@@ -8,10 +8,10 @@ import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.store.RowFilter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * {@link BatchMatcher} decides on the rest.
  */
 final class ScanPrefilter implements RowFilter {
-  private final Map<DimensionGroup, Filter> filtersByGroup = new EnumMap<>(DimensionGroup.class);
+  private final Map<DimensionGroup, Filter> filtersByGroup = new TreeMap<>();
   private final List<Filter.IdIn> advertiserFilters = new ArrayList<>();
   private final Predicate<ByteBuffer> idMatcher;
   private final @Nullable Map<Long, long[]> timesByAdvertiser;

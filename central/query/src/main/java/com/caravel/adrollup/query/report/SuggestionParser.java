@@ -28,7 +28,8 @@ public final class SuggestionParser {
   public static ReportQuery parseRequest(RequestValue request, RequestContext context) {
     ReportQuery selection =
         ReportQueryParser.parseSelection(request, List.of("dimension", "search", "limit"), context);
-    GroupKey key = request.getField("dimension").asChoice(FieldNames.DIMENSIONS);
+    GroupKey key =
+        request.getField("dimension").asChoice(FieldNames.of(context.schema()).getDimensions());
     RequestValue search = request.getField("search");
     Filter filter = selection.filter();
     if (search.isPresent() && !search.asText().isEmpty()) {

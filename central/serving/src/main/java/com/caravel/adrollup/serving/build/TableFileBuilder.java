@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * tile. The heap holds the dictionaries and one tile.
  */
 public final class TableFileBuilder implements TableBuilder {
-  private static final List<EventType> TYPES = List.of(EventType.values());
+  private static final List<EventType> TYPES = EventType.BUILT_IN;
 
   /** The exact sums, then the coarse ones. */
   private static final List<SumSpec> ALL_SUMS =

@@ -27,7 +27,7 @@ public record TableSlot(
   public static final int BUCKET_COUNT = 256;
   public static final long ALL_ADVERTISERS = -1;
 
-  private static final List<Dimension> ALL_DIMENSIONS = List.of(Dimension.values());
+  private static final List<Dimension> ALL_DIMENSIONS = Dimension.BUILT_IN;
   private static final List<Dimension> SUMMARY_DIMENSIONS =
       ALL_DIMENSIONS.stream()
           .filter(dimension -> dimension.getGroup() != DimensionGroup.INVENTORY)

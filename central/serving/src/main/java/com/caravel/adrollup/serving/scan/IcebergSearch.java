@@ -20,10 +20,10 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -219,7 +219,7 @@ final class IcebergSearch {
   private static Optional<Set<Dimension>> chooseDimensions(ScanPlan plan) {
     Source source =
         Collections.max(plan.sources, Comparator.comparingLong(item -> item.rollup.keyCount()));
-    Set<Dimension> available = EnumSet.noneOf(Dimension.class);
+    Set<Dimension> available = new TreeSet<>();
     available.addAll(plan.query.getGroupDimensions());
     for (Filter conjunct : plan.query.filter().getConjuncts()) {
       if (conjunct instanceof Filter.IdIn || conjunct instanceof Filter.TextIn) {
@@ -231,7 +231,7 @@ final class IcebergSearch {
     double bestKeyCount = 1;
     for (int index = 0; index < rollups.size(); index++) {
       Rollup rollup = rollups.get(index);
-      Set<Dimension> dimensions = EnumSet.noneOf(Dimension.class);
+      Set<Dimension> dimensions = new TreeSet<>();
       for (int axis = 0; axis < rollup.depths().size(); axis++) {
         dimensions.addAll(
             source

@@ -16,10 +16,10 @@ import com.caravel.adrollup.model.query.SortKey;
 import com.caravel.adrollup.serving.table.SumSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What one call reads, and how it codes, filters and orders its groups. Immutable. */
@@ -66,7 +66,7 @@ final class ScanPlan {
             .compileFilter(query, selection.scope());
     hashPredicate = selection.restrictsHashes() ? new HashPredicate(selection) : null;
 
-    Set<Metric> sums = EnumSet.of(Metric.EVENTS);
+    Set<Metric> sums = new TreeSet<>(Set.of(Metric.EVENTS));
     sums.addAll(query.getRequiredSums());
     sums.addAll(selection.scope().nonZeroSums());
     List<PartialResult> deltaRows = DeltaRows.selectRows(deltas, query, selection, sums);

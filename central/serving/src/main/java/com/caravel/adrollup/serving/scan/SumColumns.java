@@ -5,15 +5,17 @@ import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.result.SumColumn;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.query.FieldNames;
 import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.serving.table.SumSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The columns of a group's running sums, which are stored row by row in a {@code long[]}. The
@@ -31,12 +33,12 @@ final class SumColumns {
 
   SumColumns(Set<Metric> sums, boolean wide) {
     this.wide = wide;
-    for (EventType type : EventType.values()) {
+    for (EventType type : EventType.BUILT_IN) {
       if (sums.contains(getCountMetric(type))) {
         columns.add(new SumSpec(getCountMetric(type), false));
       }
     }
-    if (columns.size() < EventType.COUNT) {
+    if (columns.size() < EventType.BUILT_IN_COUNT) {
       columns.add(new SumSpec(Metric.EVENTS, false));
     }
     countColumnCount = columns.size();
@@ -52,11 +54,7 @@ final class SumColumns {
   }
 
   static Metric getCountMetric(EventType type) {
-    return switch (type) {
-      case IMPRESSION -> Metric.IMPRESSIONS;
-      case CLICK -> Metric.CLICKS;
-      case CONVERSION -> Metric.CONVERSIONS;
-    };
+    return FieldNames.of(Schema.BUILT_IN).getCountMetric(type);
   }
 
   /** Returns, for each of a table's sums, the column to which events of type add it, or -1. */
@@ -99,7 +97,7 @@ final class SumColumns {
 
   /** Converts the first {@code groupCount} groups of {@code sums} to result columns. */
   Map<Metric, SumColumn> materializeSums(Collection<Metric> metrics, long[] sums, int groupCount) {
-    Map<Metric, SumColumn> result = new EnumMap<>(Metric.class);
+    Map<Metric, SumColumn> result = new TreeMap<>();
     for (Metric metric : metrics) {
       int column = findColumn(metric);
       long[] values = readColumn(column, sums, groupCount);

@@ -9,21 +9,21 @@ import com.caravel.adrollup.engine.result.SumColumn;
 import com.caravel.adrollup.engine.result.TextColumn;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.serving.build.TableBuilder;
 import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.serving.table.TablePartition;
-import com.caravel.adrollup.store.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.StoreDictionary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +33,7 @@ final class RowPage {
   private final TableSlot slot;
   private final int maxRowCount;
   private final ReadBuffers buffers = new ReadBuffers();
-  private final Map<DimensionGroup, IntStream.Builder> tupleCodesByGroup =
-      new EnumMap<>(DimensionGroup.class);
+  private final Map<DimensionGroup, IntStream.Builder> tupleCodesByGroup = new TreeMap<>();
   private final LongStream.Builder timesMs = LongStream.builder();
   private final LongStream.Builder typeCodes = LongStream.builder();
   private final LongStream.Builder costs = LongStream.builder();
@@ -87,7 +86,7 @@ final class RowPage {
 
   /** Returns the rows in the form of {@link TableBuilder#addRows}. Call it once. */
   PartialResult buildRows() {
-    Map<DimensionGroup, int[]> tupleCodes = new EnumMap<>(DimensionGroup.class);
+    Map<DimensionGroup, int[]> tupleCodes = new TreeMap<>();
     tupleCodesByGroup.forEach((group, codes) -> tupleCodes.put(group, codes.build().toArray()));
     List<KeyColumn> keys = new ArrayList<>();
     for (Dimension dimension : slot.listDimensions()) {

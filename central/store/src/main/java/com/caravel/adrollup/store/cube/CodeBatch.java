@@ -1,8 +1,8 @@
 package com.caravel.adrollup.store.cube;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.Grain;
-import com.caravel.adrollup.store.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import java.util.Arrays;

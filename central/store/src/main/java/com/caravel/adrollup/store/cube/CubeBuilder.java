@@ -246,7 +246,7 @@ final class CubeBuilder implements Closeable {
             ? section.rowCount
             : Math.min(MAX_SAMPLE_ROWS, Math.max(64, section.rowCount / 256));
     List<CubeRows> samples = section.sampleRows(sampleCount, translations);
-    for (int typeCode = 0; typeCode < EventType.COUNT; typeCode++) {
+    for (int typeCode = 0; typeCode < EventType.BUILT_IN_COUNT; typeCode++) {
       if (section.countEvents(typeCode) > 0) {
         new TableBuilder(this, section, typeCode, translations, samples.get(typeCode))
             .buildTables();

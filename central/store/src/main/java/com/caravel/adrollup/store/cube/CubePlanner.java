@@ -3,14 +3,13 @@ package com.caravel.adrollup.store.cube;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.query.TimeRange;
-import com.caravel.adrollup.store.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.RowCondition;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.row.DimensionMask;
-import com.caravel.adrollup.store.row.Measures;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -115,7 +114,7 @@ public final class CubePlanner {
     List<CubeTable> tables = section.readTables(page, keyMask);
     List<List<CubeTable>> tablesByType = new ArrayList<>();
     int finestLevel = TimeCells.QUARTER_LEVEL;
-    for (int typeCode = 0; typeCode < EventType.COUNT; typeCode++) {
+    for (int typeCode = 0; typeCode < EventType.BUILT_IN_COUNT; typeCode++) {
       if (needsType(section, typeCode)) {
         int typeLevel = -1;
         tablesByType.add(new ArrayList<>());
@@ -343,7 +342,7 @@ public final class CubePlanner {
       isNeeded |=
           measure == Measure.REVENUE_MICROS
               ? section.hasProperty(CubeSection.getRevenueBit(typeCode))
-              : measure == Measure.COST_MICROS || Measures.getCountedTypeCode(measure) == typeCode;
+              : measure == Measure.COST_MICROS || measure.getTypeCode() == typeCode;
     }
     return isNeeded && section.hasProperty(CubeSection.getEventBit(typeCode));
   }

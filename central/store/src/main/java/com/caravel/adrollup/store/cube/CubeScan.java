@@ -1,13 +1,12 @@
 package com.caravel.adrollup.store.cube;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
-import com.caravel.adrollup.store.Measure;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.StoreDictionary;
 import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.column.CacheSampler;
-import com.caravel.adrollup.store.row.Measures;
 import com.caravel.adrollup.store.row.Sections;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -302,7 +301,7 @@ final class CubeScan implements Scan {
       int @Nullable [] positions,
       int rowCount,
       long[] target) {
-    int countedType = Measures.getCountedTypeCode(measure);
+    int countedType = measure.getTypeCode();
     if (countedType >= 0 && countedType != table.typeCode()) {
       Arrays.fill(target, 0, rowCount, 0);
       return 0;

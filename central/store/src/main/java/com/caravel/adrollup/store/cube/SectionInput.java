@@ -20,7 +20,7 @@ final class SectionInput {
   final List<TableScan> scans;
   final long rowCount;
   final int midnightQuarter;
-  private final long[] countsByType = new long[EventType.COUNT];
+  private final long[] countsByType = new long[EventType.BUILT_IN_COUNT];
   private final List<TreeNode> roots = new ArrayList<>();
   private long properties;
 
@@ -34,8 +34,8 @@ final class SectionInput {
 
   /** Counts a batch of raw rows. */
   void inspectBatch(CodeBatch batch) {
-    int[] counts = new int[EventType.COUNT];
-    long[] revenueBits = new long[EventType.COUNT];
+    int[] counts = new int[EventType.BUILT_IN_COUNT];
+    long[] revenueBits = new long[EventType.BUILT_IN_COUNT];
     long amountBits = 0;
     int firstType = batch.types[0];
     for (int row = 0; row < batch.size; row++) {
@@ -49,7 +49,7 @@ final class SectionInput {
     counts[firstType] += batch.size - Arrays.stream(counts).sum();
     synchronized (this) {
       properties |= amountBits < 0 ? CubeSection.NEGATIVE_AMOUNT_BIT : 0;
-      for (int typeCode = 0; typeCode < EventType.COUNT; typeCode++) {
+      for (int typeCode = 0; typeCode < EventType.BUILT_IN_COUNT; typeCode++) {
         countsByType[typeCode] += counts[typeCode];
         properties |= counts[typeCode] > 0 ? CubeSection.getEventBit(typeCode) : 0;
         properties |= revenueBits[typeCode] != 0 ? CubeSection.getRevenueBit(typeCode) : 0;
@@ -83,7 +83,7 @@ final class SectionInput {
    */
   List<CubeRows> sampleRows(long sampleCount, Translations translations) {
     List<CubeRows> samples =
-        IntStream.range(0, EventType.COUNT)
+        IntStream.range(0, EventType.BUILT_IN_COUNT)
             .mapToObj(typeCode -> new CubeRows(countEvents(typeCode) * sampleCount / rowCount))
             .toList();
     ReadBuffers buffers = new ReadBuffers();

@@ -23,9 +23,9 @@ final class SmallTables {
     IndexPage page = new IndexPage();
     List<CubeTable> tables = section.readTables(page, 0);
     target.add(createRange(section.pageOffset(), section.pageOffset(), section.tableCount()));
-    long[] totalRowCounts = new long[EventType.COUNT];
+    long[] totalRowCounts = new long[EventType.BUILT_IN_COUNT];
     tables.forEach(table -> totalRowCounts[table.typeCode()] += table.rowCount());
-    long[] selectedRowCounts = new long[EventType.COUNT];
+    long[] selectedRowCounts = new long[EventType.BUILT_IN_COUNT];
     for (CubeTable table :
         tables.stream().sorted(Comparator.comparingLong(CubeTable::rowCount)).toList()) {
       int typeCode = table.typeCode();

@@ -2,8 +2,9 @@ package com.caravel.adrollup.store.read;
 
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Measure;
+import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.store.Grain;
-import com.caravel.adrollup.store.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.StoreDictionary;
@@ -17,6 +18,7 @@ import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Partition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -95,8 +97,9 @@ public final class RollupDigester {
     for (int startRow = 0, rowCount; startRow < scan.getRowCount(); startRow += rowCount) {
       rowCount = Math.min(scan.countBatchRows(buffers, startRow), scan.getRowCount() - startRow);
       hashKeys(scan, grouping, startRow, rowCount);
-      for (Measure measure : Measure.values()) {
-        long measureHash = measure.name().hashCode();
+      for (Measure measure : Measure.BUILT_IN) {
+        long measureHash =
+            Metric.SUMS.get(measure.getIndex()).getFieldName().toUpperCase(Locale.ROOT).hashCode();
         scan.readMeasure(buffers, measure, startRow, rowCount, values);
         for (int row = 0; row < rowCount; row++) {
           sum += (RowBuffer.mixHash(keyHashes[row], measureHash) | 1) * values[row];

@@ -18,7 +18,6 @@ import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.StoreView;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -131,7 +130,7 @@ public final class RollupSets {
 
   private static RollupSet.Cells describeRollup(Rollup rollup) {
     List<Dimension> dimensions =
-        Arrays.stream(Dimension.values())
+        Dimension.BUILT_IN.stream()
             .filter(
                 dimension ->
                     (DimensionMask.createMask(List.of(dimension)) & rollup.dimensionMask()) != 0)

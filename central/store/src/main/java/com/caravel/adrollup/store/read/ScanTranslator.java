@@ -6,10 +6,10 @@ import com.caravel.adrollup.store.StoreDictionary;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.Translation;
 import com.caravel.adrollup.store.dictionary.UnionDictionary;
-import java.util.EnumSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -45,7 +45,7 @@ public final class ScanTranslator {
     if (target == null) {
       return _ -> Optional.empty();
     }
-    Set<DimensionGroup> laggingGroups = EnumSet.noneOf(DimensionGroup.class);
+    Set<DimensionGroup> laggingGroups = new TreeSet<>();
     request.dimensions().forEach(dimension -> laggingGroups.add(dimension.getGroup()));
     request
         .condition()

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.store.rollup;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
-import com.caravel.adrollup.store.Measure;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.column.Table;

@@ -19,7 +19,7 @@ public final class Columns {
   /** The first of a rollup's event counts, which are ordered by type code. */
   public static final int FIRST_COUNT = 7;
 
-  public static final int ROLLUP_COLUMN_COUNT = FIRST_COUNT + EventType.COUNT;
+  public static final int ROLLUP_COLUMN_COUNT = FIRST_COUNT + EventType.BUILT_IN_COUNT;
 
   static final int TYPE = 7;
 

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.store.segment;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
-import com.caravel.adrollup.store.Measure;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.column.Table;
@@ -205,7 +205,7 @@ public final class TableScan implements Scan {
   @Override
   public int readMeasure(
       ReadBuffers buffers, Measure measure, int startRow, int rowCount, long[] target) {
-    int typeCode = Measures.getCountedTypeCode(measure);
+    int typeCode = measure.getTypeCode();
     if (typeCode >= 0 && !isRollup()) {
       readLongs(buffers, Columns.TYPE, startRow, rowCount, target);
       Measures.convertTypesToCounts(target, rowCount, typeCode);

@@ -102,7 +102,7 @@ final class BatchBodyCodec {
 
   private static void readFlags(ColumnReader reader, BatchColumns columns) {
     int[] flags = new int[columns.getRowCapacity()];
-    reader.readInts("flags", flags, 2 * EventType.COUNT - 1);
+    reader.readInts("flags", flags, 2 * EventType.BUILT_IN_COUNT - 1);
     for (int row = 0; row < flags.length; row++) {
       columns.typeCodes[row] = (byte) (flags[row] >> 1);
       columns.voidFlags[row] = (flags[row] & 1) != 0;

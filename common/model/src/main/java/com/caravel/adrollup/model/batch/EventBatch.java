@@ -1,5 +1,6 @@
 package com.caravel.adrollup.model.batch;
 
+import com.caravel.adrollup.model.event.DeclaredValues;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Event;
@@ -227,7 +228,8 @@ public final class EventBatch {
         columns.revisions[row],
         columns.voidFlags[row],
         getReason(row),
-        columns.savedTimesMs[row]);
+        columns.savedTimesMs[row],
+        DeclaredValues.NONE);
   }
 
   public List<Event> toEvents() {

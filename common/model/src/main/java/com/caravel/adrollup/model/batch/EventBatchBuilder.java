@@ -133,7 +133,7 @@ public final class EventBatchBuilder {
       boolean isVoid) {
     if (assignedPartBits != ALL_PART_BITS
         || typeCode < 0
-        || typeCode >= EventType.COUNT
+        || typeCode >= EventType.BUILT_IN_COUNT
         || revision < 0
         || revision > Event.MAX_REVISION) {
       throw new IllegalArgumentException(

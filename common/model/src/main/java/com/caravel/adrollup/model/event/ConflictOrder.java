@@ -16,8 +16,8 @@ public final class ConflictOrder {
 
   /**
    * Sorts the winner first: the highest revision, then a void body, then the first saved, then the
-   * lowest cost, then the lowest in the remaining fields in schema order. Identity fields are not
-   * compared.
+   * lowest cost, then the lowest in the remaining fields in schema order, with the declared ones
+   * last. Identity fields are not compared.
    */
   public static final Comparator<Event> WINNER_FIRST =
       Comparator.comparingInt(Event::revision)
@@ -37,7 +37,8 @@ public final class ConflictOrder {
           .thenComparing(Event::browser, CODE_POINT_ORDER)
           .thenComparing(Event::adFormat, CODE_POINT_ORDER)
           .thenComparingLong(Event::revenueMicros)
-          .thenComparing(Event::reason, CODE_POINT_ORDER);
+          .thenComparing(Event::reason, CODE_POINT_ORDER)
+          .thenComparing(Event::declared);
 
   private ConflictOrder() {}
 

@@ -11,6 +11,7 @@ import java.util.Objects;
  * API.
  *
  * @param reason why this revision was made, or the empty string
+ * @param declared the values of declared dimensions and amounts
  * @param savedAtMs when a site saved this copy, or {@link #UNKNOWN_SAVE_TIME}. All other fields are
  *     the event's body
  */
@@ -35,7 +36,9 @@ public record Event(
     int revision,
     @JsonProperty("void") boolean isVoid,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) String reason,
-    @JsonProperty("saved_at") @JsonInclude(JsonInclude.Include.NON_DEFAULT) long savedAtMs) {
+    @JsonProperty("saved_at") @JsonInclude(JsonInclude.Include.NON_DEFAULT) long savedAtMs,
+    @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = DeclaredValues.EmptyFilter.class)
+        DeclaredValues declared) {
   public static final int MAX_REVISION = 65_535;
   public static final int MAX_REASON_BYTES = 256;
 
@@ -44,9 +47,10 @@ public record Event(
 
   public Event {
     reason = Objects.requireNonNullElse(reason, "");
+    declared = Objects.requireNonNullElse(declared, DeclaredValues.NONE);
   }
 
-  /** Creates an event without a reason or a time of saving. */
+  /** Creates an event without a reason, a time of saving or declared values. */
   public Event(
       String eventId,
       long eventTimeMs,
@@ -88,7 +92,8 @@ public record Event(
         revision,
         isVoid,
         "",
-        UNKNOWN_SAVE_TIME);
+        UNKNOWN_SAVE_TIME,
+        DeclaredValues.NONE);
   }
 
   /** Returns a builder for the given identity, with default values in all other fields. */
@@ -115,7 +120,8 @@ public record Event(
         .setRevision(revision)
         .setVoid(isVoid)
         .setReason(reason)
-        .setSavedAtMs(savedAtMs);
+        .setSavedAtMs(savedAtMs)
+        .setDeclared(declared);
   }
 
   /** Returns this event without its time of saving, as its sender wrote it. */
@@ -129,20 +135,31 @@ public record Event(
 
   /** Returns the value of dimension: a Long if it is numeric, and otherwise a String. */
   public Object getValue(Dimension dimension) {
-    return switch (dimension) {
-      case ADVERTISER -> advertiser;
-      case CAMPAIGN -> campaign;
-      case AD_GROUP -> adGroup;
-      case CREATIVE -> creative;
-      case PUBLISHER -> publisher;
-      case PLACEMENT -> placement;
-      case COUNTRY -> country;
-      case REGION -> region;
-      case DEVICE -> device;
-      case OS -> os;
-      case BROWSER -> browser;
-      case AD_FORMAT -> adFormat;
+    return switch (dimension.getNumber()) {
+      case 0 -> advertiser;
+      case 1 -> campaign;
+      case 2 -> adGroup;
+      case 3 -> creative;
+      case 4 -> publisher;
+      case 5 -> placement;
+      case 6 -> country;
+      case 7 -> region;
+      case 8 -> device;
+      case 9 -> os;
+      case 10 -> browser;
+      case 11 -> adFormat;
+      default -> declared.getValue(dimension);
     };
+  }
+
+  /** Returns what this event adds to measure, unless it is void. */
+  public long getMeasure(Measure measure) {
+    if (measure.isCount()) {
+      return measure.getTypeCode() == type.getCode() ? 1 : 0;
+    }
+    return measure.isDeclared()
+        ? declared.getAmount(measure)
+        : measure == Measure.COST_MICROS ? costMicros : revenueMicros;
   }
 
   public EventIdentity getIdentity() {

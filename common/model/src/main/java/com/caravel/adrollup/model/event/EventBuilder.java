@@ -23,6 +23,7 @@ public final class EventBuilder {
   private boolean isVoid;
   private String reason = "";
   private long savedAtMs;
+  private DeclaredValues declared = DeclaredValues.NONE;
 
   EventBuilder(String eventId, long eventTimeMs, EventType type, long advertiser) {
     this.eventId = eventId;
@@ -136,6 +137,20 @@ public final class EventBuilder {
     return this;
   }
 
+  public EventBuilder setDeclared(DeclaredValues declared) {
+    this.declared = declared;
+    return this;
+  }
+
+  /** Sets a declared dimension to a Long or a String. */
+  public EventBuilder setDeclaredValue(Dimension dimension, Object value) {
+    return setDeclared(declared.withValue(dimension, value));
+  }
+
+  public EventBuilder setDeclaredAmount(Measure amount, long value) {
+    return setDeclared(declared.withAmount(amount, value));
+  }
+
   public Event build() {
     return new Event(
         eventId,
@@ -158,6 +173,7 @@ public final class EventBuilder {
         revision,
         isVoid,
         reason,
-        savedAtMs);
+        savedAtMs,
+        declared);
   }
 }

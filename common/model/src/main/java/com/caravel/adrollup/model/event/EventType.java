@@ -1,22 +1,38 @@
 package com.caravel.adrollup.model.event;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.Locale;
+import java.util.List;
+import java.util.stream.IntStream;
 
-/** The kind of an event. */
-public enum EventType {
-  IMPRESSION(0),
-  CLICK(1),
-  CONVERSION(2);
+/**
+ * The kind of an event. There is one instance for each code. Only a schema knows the name of a
+ * declared type, so its JSON form is its code.
+ */
+public final class EventType implements Comparable<EventType> {
+  public static final int BUILT_IN_COUNT = 3;
+  public static final int MAX_COUNT = 16;
 
-  public static final int COUNT = 3;
-  private static final EventType[] BY_CODE = values();
+  /** The set of the built-in types, with a bit for each code. */
+  public static final int BUILT_IN_MASK = (1 << BUILT_IN_COUNT) - 1;
+
+  public static final EventType IMPRESSION = new EventType(0, "impression");
+  public static final EventType CLICK = new EventType(1, "click");
+  public static final EventType CONVERSION = new EventType(2, "conversion");
+  public static final List<EventType> BUILT_IN = List.of(IMPRESSION, CLICK, CONVERSION);
+
+  private static final EventType[] BY_CODE =
+      IntStream.range(0, MAX_COUNT)
+          .mapToObj(
+              code -> code < BUILT_IN_COUNT ? BUILT_IN.get(code) : new EventType(code, "#" + code))
+          .toArray(EventType[]::new);
 
   private final byte code;
-  private final String apiName = name().toLowerCase(Locale.ROOT);
+  private final String name;
 
-  EventType(int code) {
+  private EventType(int code, String name) {
     this.code = (byte) code;
+    this.name = name;
   }
 
   /** Returns the type whose {@link #getCode} is code. */
@@ -24,14 +40,45 @@ public enum EventType {
     return BY_CODE[code];
   }
 
-  /** Returns the number in [0, COUNT) that stands for this type in columns and files. */
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  private static EventType fromJson(Object json) {
+    return json instanceof Integer code
+        ? fromCode(code)
+        : BUILT_IN.stream()
+            .filter(type -> type.name.equals(json))
+            .findFirst()
+            .orElseThrow(() -> new IllegalArgumentException("Unknown event type '" + json + "'"));
+  }
+
+  @JsonValue
+  Object toJson() {
+    return isDeclared() ? Integer.valueOf(code) : name;
+  }
+
+  /** Returns the number in [0, MAX_COUNT) that stands for this type in columns and files. */
   public byte getCode() {
     return code;
   }
 
-  /** Returns the name in the public API, such as {@code impression}. */
-  @JsonValue
+  public boolean isDeclared() {
+    return code >= BUILT_IN_COUNT;
+  }
+
+  /** Returns a built-in type's name in the public API, such as {@code impression}. */
   public String getApiName() {
-    return apiName;
+    if (isDeclared()) {
+      throw new IllegalStateException("Only a schema has the name of type=" + this);
+    }
+    return name;
+  }
+
+  @Override
+  public int compareTo(EventType other) {
+    return Integer.compare(code, other.code);
+  }
+
+  @Override
+  public String toString() {
+    return name;
   }
 }

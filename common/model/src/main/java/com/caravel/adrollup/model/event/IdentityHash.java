@@ -19,7 +19,9 @@ public final class IdentityHash {
   public static long compute(
       long advertiser, int typeCode, long eventTimeMs, byte[] idBytes, int idStart, int idEnd) {
     long idHash = HASHER.hashBytesToLong(idBytes, idStart, idEnd - idStart);
-    return HASHER.hashLongLongLongToLong(idHash, advertiser, (eventTimeMs << 2) | typeCode);
+    // The upper bits of a declared type's code change bits that are equal in all valid times.
+    long timeAndType = ((eventTimeMs << 2) | (typeCode & 3)) ^ ((long) (typeCode >> 2) << 60);
+    return HASHER.hashLongLongLongToLong(idHash, advertiser, timeAndType);
   }
 
   public static long compute(Event event) {

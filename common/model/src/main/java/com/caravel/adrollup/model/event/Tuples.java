@@ -14,6 +14,8 @@ import java.util.List;
  *   <li>A numeric tuple is one big-endian 64-bit integer per dimension, so its unsigned byte order
  *       is the order by advertiser, campaign, ad group and creative.
  *   <li>A string tuple is, per dimension, a big-endian 16-bit length and that many UTF-8 bytes.
+ *   <li>A declared dimension's tuple is its value alone: UTF-8, or a big-endian 64-bit integer. The
+ *       default, which is 0 or the empty string, has no bytes.
  * </ul>
  *
  * A {@code valueIndex} is a {@link Dimension#getIndexInGroup}.
@@ -34,6 +36,9 @@ public final class Tuples {
 
   /** Returns event's tuple for group. */
   public static byte[] encode(Event event, DimensionGroup group) {
+    if (group.isDeclared()) {
+      return event.declared().getTuple(group);
+    }
     List<Dimension> dimensions = group.getDimensions();
     if (group.isNumeric()) {
       byte[] tuple = new byte[AD_TUPLE_BYTES];
@@ -55,6 +60,20 @@ public final class Tuples {
       position = writeString(value, 0, value.length, tuple, position);
     }
     return tuple;
+  }
+
+  /** Returns the tuple of a declared integer dimension. */
+  public static byte[] encodeDeclaredLong(long value) {
+    byte[] tuple = new byte[value == 0 ? 0 : Long.BYTES];
+    if (value != 0) {
+      writeLong(value, tuple, 0);
+    }
+    return tuple;
+  }
+
+  /** Returns the value of bytes[start, end), which is a declared integer dimension's tuple. */
+  public static long readDeclaredLong(byte[] bytes, int start, int end) {
+    return start == end ? 0 : readLong(bytes, start, 0);
   }
 
   /** Writes the next value of a numeric tuple at target[position], and returns its end offset. */
@@ -103,6 +122,9 @@ public final class Tuples {
 
   /** Returns whether bytes[start, end) has the structure of exactly one tuple of group. */
   public static boolean isWellFormed(DimensionGroup group, byte[] bytes, int start, int end) {
+    if (group.isDeclared()) {
+      return end - start <= Dimension.MAX_VALUE_BYTES;
+    }
     if (group.isNumeric()) {
       return end - start == AD_TUPLE_BYTES;
     }

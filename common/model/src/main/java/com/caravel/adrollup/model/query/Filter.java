@@ -3,10 +3,10 @@ package com.caravel.adrollup.model.query;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.EventType;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** An immutable predicate over an event's dimensions. {@code not_in} is {@code Not(In)}. */
@@ -18,7 +18,7 @@ public sealed interface Filter {
 
   /** Returns the dimensions that this filter reads, in declaration order. */
   default Set<Dimension> getDimensions() {
-    Set<Dimension> dimensions = EnumSet.noneOf(Dimension.class);
+    Set<Dimension> dimensions = new TreeSet<>();
     switch (this) {
       case Leaf leaf -> dimensions.add(leaf.dimension());
       case TypeIn _ -> {}
@@ -27,6 +27,19 @@ public sealed interface Filter {
       case Any any -> any.operands().forEach(operand -> dimensions.addAll(operand.getDimensions()));
     }
     return dimensions;
+  }
+
+  /** Returns the types that this filter names. */
+  default Set<EventType> getEventTypes() {
+    Set<EventType> types = new TreeSet<>();
+    switch (this) {
+      case Leaf _ -> {}
+      case TypeIn named -> types.addAll(named.types());
+      case Not not -> types.addAll(not.operand().getEventTypes());
+      case All all -> all.operands().forEach(operand -> types.addAll(operand.getEventTypes()));
+      case Any any -> any.operands().forEach(operand -> types.addAll(operand.getEventTypes()));
+    }
+    return types;
   }
 
   /** Returns whether this filter has a {@link TypeIn}. */

@@ -2,12 +2,10 @@ package com.caravel.adrollup.model.query;
 
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Dimension;
-import com.caravel.adrollup.model.event.EventType;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** Parses the {@code filters} of one request and enforces their limits. */
 public final class FilterParser {
@@ -25,12 +23,14 @@ public final class FilterParser {
           List.of(Operator.values()), operator -> operator.name().toLowerCase(Locale.ROOT));
 
   private final RequestContext context;
+  private final FieldNames names;
   private int filterCount;
   private int valueCount;
   private int patternCount;
 
   private FilterParser(RequestContext context) {
     this.context = context;
+    names = FieldNames.of(context.schema());
   }
 
   /** Returns the conjunction of the array {@code filters}. */
@@ -69,7 +69,7 @@ public final class FilterParser {
 
   private Filter parseLeaf(RequestValue filter) {
     filter.checkFields(LEAF_FIELDS);
-    GroupKey key = filter.getField("dimension").asChoice(FieldNames.DIMENSIONS);
+    GroupKey key = filter.getField("dimension").asChoice(names.getDimensions());
     Operator operator = filter.getField("op").asChoice(OPERATORS);
     boolean ignoresCase = filter.getField("ignore_case").asFlag();
     boolean isMembership = operator == Operator.IN || operator == Operator.NOT_IN;
@@ -83,8 +83,7 @@ public final class FilterParser {
       }
       leaf = new Filter.IdIn(dimension, parseValues(filter, value -> value.asInteger(0)));
     } else if (key == DerivedKey.TYPE && isMembership && !ignoresCase) {
-      leaf =
-          new Filter.TypeIn(parseValues(filter, value -> value.asChoice(FieldNames.EVENT_TYPES)));
+      leaf = new Filter.TypeIn(parseValues(filter, value -> value.asChoice(names.getEventTypes())));
     } else {
       List<String> values =
           isMembership ? parseValues(filter, RequestValue::asText) : parsePatterns(filter);
@@ -110,8 +109,8 @@ public final class FilterParser {
     Filter.TextLeaf leaf = ignoresCase ? new Filter.IgnoreCase(exactLeaf) : exactLeaf;
     if (key == DerivedKey.TYPE) {
       return new Filter.TypeIn(
-          Stream.of(EventType.values())
-              .filter(type -> leaf.matchesText(type.getApiName()))
+          names.getEventTypes().values().stream()
+              .filter(type -> leaf.matchesText(context.schema().getTypeName(type)))
               .toList());
     }
     return key == DerivedKey.CURRENCY ? matchCurrencies(leaf) : leaf;

@@ -1,65 +1,210 @@
 package com.caravel.adrollup.model.query;
 
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.event.Amount;
+import com.caravel.adrollup.model.event.Measure;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.math.BigInteger;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
-/** The exact sums, and the ratios that are computed from them after the complete merge. */
-public enum Metric implements ReportField {
-  IMPRESSIONS,
-  CLICKS,
-  CONVERSIONS,
-  COST_MICROS,
-  REVENUE_MICROS,
+/**
+ * An exact sum, or a ratio or formula that is computed from sums after the complete merge. There is
+ * one instance for each definition. Metrics sort with the built-in ones first.
+ */
+public final class Metric implements ReportField, Comparable<Metric> {
+  public static final Metric IMPRESSIONS = createSum(0, "impressions", Measure.IMPRESSIONS, false);
+  public static final Metric CLICKS = createSum(1, "clicks", Measure.CLICKS, false);
+  public static final Metric CONVERSIONS = createSum(2, "conversions", Measure.CONVERSIONS, false);
+  public static final Metric COST_MICROS = createSum(3, "cost_micros", Measure.COST_MICROS, true);
+  public static final Metric REVENUE_MICROS =
+      createSum(4, "revenue_micros", Measure.REVENUE_MICROS, true);
+
   /** The number of events of every type. */
-  EVENTS,
-  CTR,
-  CPC_MICROS,
-  CPM_MICROS,
-  CPA_MICROS,
-  CONVERSION_RATE,
-  ROAS;
+  public static final Metric EVENTS = createSum(5, "events", null, false);
 
-  /** The sums that are stored, which are also the default of {@code metrics}. */
+  public static final Metric CTR = createRatio(6, "ctr", CLICKS, IMPRESSIONS);
+  public static final Metric CPC_MICROS = createRatio(7, "cpc_micros", COST_MICROS, CLICKS);
+  public static final Metric CPM_MICROS = createRatio(8, "cpm_micros", COST_MICROS, IMPRESSIONS);
+  public static final Metric CPA_MICROS = createRatio(9, "cpa_micros", COST_MICROS, CONVERSIONS);
+  public static final Metric CONVERSION_RATE =
+      createRatio(10, "conversion_rate", CONVERSIONS, CLICKS);
+  public static final Metric ROAS = createRatio(11, "roas", REVENUE_MICROS, COST_MICROS);
+
+  /** The sums of {@link Measure#BUILT_IN}, which are also the default of {@code metrics}. */
   public static final List<Metric> SUMS =
       List.of(IMPRESSIONS, CLICKS, CONVERSIONS, COST_MICROS, REVENUE_MICROS);
 
-  private final String fieldName = name().toLowerCase(Locale.ROOT);
+  public static final List<Metric> BUILT_IN =
+      List.of(
+          IMPRESSIONS,
+          CLICKS,
+          CONVERSIONS,
+          COST_MICROS,
+          REVENUE_MICROS,
+          EVENTS,
+          CTR,
+          CPC_MICROS,
+          CPM_MICROS,
+          CPA_MICROS,
+          CONVERSION_RATE,
+          ROAS);
+
+  private static final Comparator<Metric> ORDER =
+      Comparator.<Metric>comparingInt(metric -> metric.rank).thenComparing(Metric::getFieldName);
+  private static final Map<Definition, Metric> DECLARED = new ConcurrentHashMap<>();
+
+  /**
+   * The JSON form of a declared metric.
+   *
+   * @param operands a ratio's numerator and denominator, or the metrics that formula names
+   */
+  private record Definition(
+      String name,
+      @Nullable Measure measure,
+      boolean money,
+      String formula,
+      List<Metric> operands) {}
+
+  private final int rank;
+  private final Definition definition;
+  private final @Nullable Formula formula;
+  private final boolean isRatio;
+  private final List<Metric> sums;
+
+  private Metric(int rank, Definition definition, @Nullable Formula formula) {
+    this.rank = rank;
+    this.definition = definition;
+    this.formula = formula;
+    isRatio = formula == null ? !definition.operands().isEmpty() : !formula.isInteger();
+    sums =
+        definition.operands().isEmpty()
+            ? List.of(this)
+            : definition.operands().stream()
+                .flatMap(operand -> operand.sums.stream())
+                .distinct()
+                .toList();
+  }
+
+  private static Metric createSum(int rank, String name, @Nullable Measure measure, boolean money) {
+    return new Metric(rank, new Definition(name, measure, money, "", List.of()), null);
+  }
+
+  private static Metric createRatio(int rank, String name, Metric numerator, Metric denominator) {
+    return new Metric(
+        rank, new Definition(name, null, false, "", List.of(numerator, denominator)), null);
+  }
+
+  /** Returns the sum of measure, which has name unless it is built in. */
+  public static Metric ofSum(String name, Measure measure, boolean isMoney) {
+    return measure.isDeclared()
+        ? DECLARED.computeIfAbsent(
+            new Definition(name, measure, isMoney, "", List.of()),
+            definition -> new Metric(BUILT_IN.size() + measure.getIndex(), definition, null))
+        : SUMS.get(measure.getIndex());
+  }
+
+  public static Metric ofAmount(Amount amount) {
+    return ofSum(amount.name(), amount.measure(), amount.isMoney());
+  }
+
+  /**
+   * Returns the metric that the formula text defines, whose names resolver turns into metrics.
+   *
+   * @throws IllegalArgumentException with a clause that says what is wrong with text
+   */
+  public static Metric ofFormula(String name, String text, Function<String, Metric> resolver) {
+    Formula formula = FormulaParser.parseFormula(text, resolver);
+    return DECLARED.computeIfAbsent(
+        new Definition(name, null, false, text, formula.streamOperands().distinct().toList()),
+        definition -> new Metric(Integer.MAX_VALUE, definition, formula));
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  private static Metric fromJson(Object json) {
+    if (json instanceof String name) {
+      return findByName(BUILT_IN, name);
+    }
+    Definition definition = Json.MAPPER.convertValue(json, Definition.class);
+    return definition.measure() != null
+        ? ofSum(definition.name(), definition.measure(), definition.money())
+        : ofFormula(
+            definition.name(),
+            definition.formula(),
+            name -> findByName(definition.operands(), name));
+  }
+
+  private static Metric findByName(List<Metric> metrics, String name) {
+    return metrics.stream()
+        .filter(metric -> metric.getFieldName().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("Unknown metric '" + name + "'"));
+  }
+
+  @JsonValue
+  Object toJson() {
+    return isDeclared() ? definition : getFieldName();
+  }
 
   @Override
   public String getFieldName() {
-    return fieldName;
+    return definition.name();
+  }
+
+  public boolean isDeclared() {
+    return rank >= BUILT_IN.size();
   }
 
   /** Returns whether this is a sum of money. */
   public boolean isAmount() {
-    return this == COST_MICROS || this == REVENUE_MICROS;
+    return definition.money();
   }
 
+  /** Returns whether this is the sum of one {@link Measure}, unlike {@link #EVENTS}. */
+  public boolean hasMeasure() {
+    return definition.measure() != null;
+  }
+
+  public Measure getMeasure() {
+    return Objects.requireNonNull(definition.measure(), () -> "metric=" + this + " is not stored");
+  }
+
+  /** Returns whether values are doubles, which may be null. Otherwise they are exact integers. */
   public boolean isRatio() {
-    return getNumerator() != this;
+    return isRatio;
   }
 
-  /** Returns the sum in a ratio's numerator, or this metric if it is a sum. */
+  /** Returns whether a formula defines this metric. No part of a group then bounds its value. */
+  public boolean isFormula() {
+    return formula != null;
+  }
+
+  /** Returns the sums that this metric is computed from, or this metric if it is a sum. */
+  public List<Metric> getSums() {
+    return sums;
+  }
+
+  /** Returns the sum in a ratio's numerator, or this metric if it is a sum. Not for a formula. */
   public Metric getNumerator() {
-    return switch (this) {
-      case IMPRESSIONS, CLICKS, CONVERSIONS, COST_MICROS, REVENUE_MICROS, EVENTS -> this;
-      case CTR -> CLICKS;
-      case CPC_MICROS, CPM_MICROS, CPA_MICROS -> COST_MICROS;
-      case CONVERSION_RATE -> CONVERSIONS;
-      case ROAS -> REVENUE_MICROS;
-    };
+    if (isFormula()) {
+      throw new IllegalStateException("metric=" + this + " is a formula");
+    }
+    return sums.getFirst();
   }
 
-  /** Returns the sum in a ratio's denominator. Throws if this metric is a sum. */
+  /** Returns the sum in a ratio's denominator. Throws if this metric is a sum or a formula. */
   public Metric getDenominator() {
-    return switch (this) {
-      case CTR, CPM_MICROS -> IMPRESSIONS;
-      case CPC_MICROS, CONVERSION_RATE -> CLICKS;
-      case CPA_MICROS -> CONVERSIONS;
-      case ROAS -> COST_MICROS;
-      case IMPRESSIONS, CLICKS, CONVERSIONS, COST_MICROS, REVENUE_MICROS, EVENTS ->
-          throw new IllegalStateException("metric=" + fieldName + " is not a ratio");
-    };
+    if (!isRatio || isFormula()) {
+      throw new IllegalStateException("metric=" + this + " is not a ratio");
+    }
+    return sums.getLast();
   }
 
   /**
@@ -74,5 +219,34 @@ public enum Metric implements ReportField {
     }
     double scale = this == CPM_MICROS ? 1000 : 1;
     return numerator == 0 ? 0 : numerator * scale / denominator;
+  }
+
+  /** Computes any metric from the values of {@link #getSums}, as {@link #computeRatio} does. */
+  public double computeValue(ToDoubleFunction<Metric> sumValues) {
+    if (formula != null) {
+      double value = formula.evaluate(sumValues);
+      return Double.isInfinite(value) ? Double.NaN : value == 0 ? 0 : value;
+    }
+    double first = sumValues.applyAsDouble(sums.getFirst());
+    return isRatio ? computeRatio(first, sumValues.applyAsDouble(sums.getLast())) : first;
+  }
+
+  /** Computes a metric that is not a ratio from the values of {@link #getSums}. */
+  public BigInteger computeInteger(Function<Metric, BigInteger> sumValues) {
+    return formula == null ? sumValues.apply(this) : formula.evaluateExactly(sumValues);
+  }
+
+  Formula getFormula() {
+    return Objects.requireNonNull(formula);
+  }
+
+  @Override
+  public int compareTo(Metric other) {
+    return ORDER.compare(this, other);
+  }
+
+  @Override
+  public String toString() {
+    return getFieldName();
   }
 }

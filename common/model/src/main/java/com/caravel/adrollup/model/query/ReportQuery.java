@@ -1,13 +1,19 @@
 package com.caravel.adrollup.model.query;
 
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.schema.DeclaredField;
+import com.caravel.adrollup.model.schema.FieldKind;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.time.Zone;
 import java.time.DayOfWeek;
 import java.util.ArrayList;
-import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param orderBy the requested order; {@link #getTotalOrder} adds the tie-breakers
  * @param limit the maximum row count, or {@link #NO_LIMIT}
  * @param rawOnly recounts from raw rows, without rollups or caches
+ * @param schema has at least the declared fields that the query uses, and all event types
  */
 public record ReportQuery(
     @Nullable Long advertiser,
@@ -44,7 +51,8 @@ public record ReportQuery(
     List<SortKey> orderBy,
     int limit,
     boolean rawOnly,
-    ReportOptions options) {
+    ReportOptions options,
+    Schema schema) {
   public static final int NO_LIMIT = Integer.MAX_VALUE;
 
   public ReportQuery {
@@ -76,7 +84,8 @@ public record ReportQuery(
         .orderBy(orderBy)
         .limit(limit)
         .rawOnly(rawOnly)
-        .options(options);
+        .options(options)
+        .schema(schema);
   }
 
   public boolean hasLimit() {
@@ -138,21 +147,57 @@ public record ReportQuery(
     return dimensions;
   }
 
+  /** Returns whether the query groups by, filters on or computes a declared field. */
+  public boolean usesDeclaredFields() {
+    return getRequiredDimensions().stream().anyMatch(Dimension::isDeclared)
+        || streamMetrics().anyMatch(Metric::isDeclared)
+        || filter.getEventTypes().stream().anyMatch(EventType::isDeclared);
+  }
+
+  /** Returns the fields of {@code schema} that the query names, or that its formulas need. */
+  public List<DeclaredField> listUsedFields() {
+    if (schema.isEmpty()) {
+      return List.of();
+    }
+    Set<String> names = new HashSet<>();
+    getRequiredDimensions().forEach(dimension -> names.add(dimension.getFieldName()));
+    Stream.concat(streamMetrics(), getRequiredSums().stream())
+        .forEach(metric -> names.add(metric.getFieldName()));
+    Set<EventType> types = filter.getEventTypes();
+    return schema.fields().stream()
+        .filter(
+            field ->
+                field.kind() == FieldKind.EVENT_TYPE
+                    ? types.contains(field.toEventType()) || names.contains(field.definition())
+                    : names.contains(field.name()))
+        .toList();
+  }
+
   /** Returns the sums that {@code metrics}, {@code having} or {@code orderBy} depends on. */
   public Set<Metric> getRequiredSums() {
-    List<ReportField> fields = new ArrayList<>(metrics);
-    having.forEach(condition -> fields.add(condition.metric()));
-    orderBy.forEach(sortKey -> fields.add(sortKey.field()));
-    Set<Metric> sums = EnumSet.noneOf(Metric.class);
-    for (ReportField field : fields) {
-      if (field instanceof Metric metric) {
-        sums.add(metric.getNumerator());
-        if (metric.isRatio()) {
-          sums.add(metric.getDenominator());
-        }
-      }
-    }
+    Set<Metric> sums = new TreeSet<>();
+    streamMetrics().forEach(metric -> sums.addAll(metric.getSums()));
     return sums;
+  }
+
+  /**
+   * Returns whether {@code having} or {@code orderBy} has a formula, which no shortcut can bound.
+   */
+  public boolean selectsByFormula() {
+    return streamSelectingMetrics().anyMatch(Metric::isFormula);
+  }
+
+  private Stream<Metric> streamMetrics() {
+    return Stream.concat(metrics.stream(), streamSelectingMetrics());
+  }
+
+  private Stream<Metric> streamSelectingMetrics() {
+    return Stream.concat(
+        having.stream().map(MetricCondition::metric),
+        orderBy.stream()
+            .map(SortKey::field)
+            .filter(Metric.class::isInstance)
+            .map(Metric.class::cast));
   }
 
   /** Returns {@code orderBy}, followed by the remaining keys ascending in {@code groupBy} order. */

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.model.query;
 
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.time.Zone;
 import java.time.DayOfWeek;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class ReportQueryBuilder {
   private int limit = ReportQuery.NO_LIMIT;
   private boolean rawOnly;
   private ReportOptions options = ReportOptions.DEFAULT;
+  private Schema schema = Schema.BUILT_IN;
 
   ReportQueryBuilder() {}
 
@@ -103,6 +105,11 @@ public final class ReportQueryBuilder {
     return this;
   }
 
+  public ReportQueryBuilder schema(Schema schema) {
+    this.schema = schema;
+    return this;
+  }
+
   public ReportQuery build() {
     return new ReportQuery(
         advertiser,
@@ -120,6 +127,7 @@ public final class ReportQueryBuilder {
         orderBy,
         limit,
         rawOnly,
-        options);
+        options,
+        schema);
   }
 }

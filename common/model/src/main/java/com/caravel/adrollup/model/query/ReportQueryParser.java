@@ -84,7 +84,8 @@ public final class ReportQueryParser {
 
   public static ReportQuery parseQuery(RequestValue request, RequestContext context) {
     ReportQuery selection = parseSelection(request, REPORT_FIELDS, context);
-    List<GroupKey> groupBy = parseGroupBy(request.getField("group_by"));
+    FieldNames names = FieldNames.of(context.schema());
+    List<GroupKey> groupBy = parseGroupBy(request.getField("group_by"), names);
     RequestValue limit = request.getField("limit");
     RequestValue offset = request.getField("offset");
     RequestValue sourceField = request.getField("source");
@@ -93,9 +94,9 @@ public final class ReportQueryParser {
         selection.toBuilder()
             .groupBy(groupBy)
             .weekStart(parseWeekStart(request.getField("week_start")))
-            .metrics(parseMetrics(request.getField("metrics")))
-            .having(parseHaving(request.getField("having")))
-            .orderBy(parseOrderBy(request.getField("order_by"), groupBy))
+            .metrics(parseMetrics(request.getField("metrics"), names))
+            .having(parseHaving(request.getField("having"), names))
+            .orderBy(parseOrderBy(request.getField("order_by"), groupBy, names))
             .limit(
                 limit.isPresent()
                     ? Math.clamp(limit.asInteger(1), 1, ReportQuery.NO_LIMIT)
@@ -178,6 +179,7 @@ public final class ReportQueryParser {
         .timeZone(zone)
         .filter(filter)
         .currencyPeriods(filtered.currencyPeriods())
+        .schema(context.schema())
         .options(
             new ReportOptions(
                 requirement,
@@ -235,8 +237,8 @@ public final class ReportQueryParser {
     return range;
   }
 
-  private static List<GroupKey> parseGroupBy(RequestValue groupBy) {
-    List<GroupKey> keys = groupBy.mapElements(key -> key.asChoice(FieldNames.GROUP_KEYS));
+  private static List<GroupKey> parseGroupBy(RequestValue groupBy, FieldNames names) {
+    List<GroupKey> keys = groupBy.mapElements(key -> key.asChoice(names.getGroupKeys()));
     checkDistinct(groupBy, keys);
     if (keys.stream().filter(key -> key instanceof TimeGrain grain && !grain.isCyclic()).count()
         > 1) {
@@ -245,33 +247,34 @@ public final class ReportQueryParser {
     return keys;
   }
 
-  private static List<Metric> parseMetrics(RequestValue metrics) {
-    List<Metric> parsedMetrics = metrics.mapElements(metric -> metric.asChoice(FieldNames.METRICS));
+  private static List<Metric> parseMetrics(RequestValue metrics, FieldNames names) {
+    List<Metric> parsedMetrics = metrics.mapElements(metric -> metric.asChoice(names.getMetrics()));
     checkDistinct(metrics, parsedMetrics);
     return parsedMetrics.isEmpty() ? Metric.SUMS : parsedMetrics;
   }
 
-  private static List<MetricCondition> parseHaving(RequestValue having) {
+  private static List<MetricCondition> parseHaving(RequestValue having, FieldNames names) {
     if (having.node().size() > QueryLimits.MAX_HAVING_CONDITIONS) {
       throw having.createMismatchError(
           "at most " + QueryLimits.MAX_HAVING_CONDITIONS + " conditions");
     }
-    return having.mapElements(ReportQueryParser::parseCondition);
+    return having.mapElements(condition -> parseCondition(condition, names));
   }
 
-  private static MetricCondition parseCondition(RequestValue condition) {
+  private static MetricCondition parseCondition(RequestValue condition, FieldNames names) {
     String metricField = condition.getField("field").isPresent() ? "field" : "metric";
     condition.checkFields(List.of(metricField, "op", "value"));
     return new MetricCondition(
-        condition.getField(metricField).asChoice(FieldNames.METRICS),
+        condition.getField(metricField).asChoice(names.getMetrics()),
         condition.getField("op").asChoice(OPERATORS),
         condition.getField("value").asDecimal());
   }
 
-  private static List<SortKey> parseOrderBy(RequestValue orderBy, List<GroupKey> groupBy) {
+  private static List<SortKey> parseOrderBy(
+      RequestValue orderBy, List<GroupKey> groupBy, FieldNames names) {
     Map<String, ReportField> fields = new LinkedHashMap<>();
     groupBy.forEach(key -> fields.put(key.getFieldName(), key));
-    fields.putAll(FieldNames.METRICS);
+    fields.putAll(names.getMetrics());
     List<SortKey> sortKeys =
         orderBy.mapElements(
             sortKey -> {

@@ -3,6 +3,7 @@ package com.caravel.adrollup.model.query;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.PositionCodec;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.schema.Schema;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.DayOfWeek;
@@ -23,7 +24,7 @@ public final class ReportQueryWriter {
       request.put("week_start", query.weekStart().name().toLowerCase(Locale.ROOT));
     }
     writeNames(query.groupBy(), request.putArray("group_by"));
-    writeFilters(query.filter().getConjuncts(), request.putArray("filters"));
+    writeFilters(query.filter().getConjuncts(), query.schema(), request.putArray("filters"));
     writeNames(query.metrics(), request.putArray("metrics"));
     for (MetricCondition condition : query.having()) {
       request
@@ -100,23 +101,23 @@ public final class ReportQueryWriter {
     fields.forEach(field -> target.add(field.getFieldName()));
   }
 
-  private static void writeFilters(List<Filter> filters, ArrayNode target) {
-    filters.forEach(filter -> writeFilter(filter, target.addObject()));
+  private static void writeFilters(List<Filter> filters, Schema schema, ArrayNode target) {
+    filters.forEach(filter -> writeFilter(filter, schema, target.addObject()));
   }
 
-  private static void writeFilter(Filter filter, ObjectNode target) {
+  private static void writeFilter(Filter filter, Schema schema, ObjectNode target) {
     switch (filter) {
-      case Filter.All all -> writeFilters(all.operands(), target.putArray("all"));
-      case Filter.Any any -> writeFilters(any.operands(), target.putArray("any"));
+      case Filter.All all -> writeFilters(all.operands(), schema, target.putArray("all"));
+      case Filter.Any any -> writeFilters(any.operands(), schema, target.putArray("any"));
       case Filter.Not(Filter.IdIn leaf) -> writeLeaf(leaf, "not_in", target);
       case Filter.Not(Filter.TextIn leaf) -> writeLeaf(leaf, "not_in", target);
-      case Filter.Not not -> writeFilter(not.operand(), target.putObject("not"));
+      case Filter.Not not -> writeFilter(not.operand(), schema, target.putObject("not"));
       case Filter.TypeIn(List<EventType> types) ->
           types.stream()
-              .map(EventType::getApiName)
+              .map(schema::getTypeName)
               .forEach(target.put("dimension", "type").put("op", "in").putArray("values")::add);
       case Filter.IgnoreCase(Filter.TextLeaf operand) ->
-          writeFilter(operand, target.put("ignore_case", true));
+          writeFilter(operand, schema, target.put("ignore_case", true));
       case Filter.StartsWith leaf -> writeLeaf(leaf, "starts_with", target);
       case Filter.Contains leaf -> writeLeaf(leaf, "contains", target);
       case Filter.Leaf leaf -> writeLeaf(leaf, "in", target);

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.model.query;
 
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.time.Zone;
 import java.util.List;
 import java.util.Map;
@@ -16,12 +17,15 @@ import org.jspecify.annotations.Nullable;
  * @param currencyPeriods reads the periods, which cover all times, of each advertiser whose
  *     currency has changed
  * @param resolvedZone set if another node has already validated the request, with this zone
+ * @param schema has the fields that the request may name
  */
 public record RequestContext(
     @Nullable Long nowMs,
     Supplier<Map<Long, String>> currencies,
     Supplier<Map<Long, List<CurrencyPeriod>>> currencyPeriods,
-    @Nullable Zone resolvedZone) {
+    @Nullable Zone resolvedZone,
+    Schema schema) {
+
   /** For requests that have no access to the clock and the catalog. */
   public static final RequestContext NONE =
       new RequestContext(
@@ -32,13 +36,26 @@ public record RequestContext(
           },
           null);
 
-  /** Creates a context in which no currency has changed. */
+  /** Creates a context with the built-in fields. */
+  public RequestContext(
+      @Nullable Long nowMs,
+      Supplier<Map<Long, String>> currencies,
+      Supplier<Map<Long, List<CurrencyPeriod>>> currencyPeriods,
+      @Nullable Zone resolvedZone) {
+    this(nowMs, currencies, currencyPeriods, resolvedZone, Schema.BUILT_IN);
+  }
+
+  /** Creates a context with the built-in fields, in which no currency has changed. */
   public RequestContext(
       @Nullable Long nowMs, Supplier<Map<Long, String>> currencies, @Nullable Zone resolvedZone) {
     this(nowMs, currencies, Map::of, resolvedZone);
   }
 
+  public RequestContext withSchema(Schema newSchema) {
+    return new RequestContext(nowMs, currencies, currencyPeriods, resolvedZone, newSchema);
+  }
+
   RequestContext withCurrencies(Map<Long, String> newCurrencies) {
-    return new RequestContext(nowMs, () -> newCurrencies, resolvedZone);
+    return new RequestContext(nowMs, () -> newCurrencies, Map::of, resolvedZone, schema);
   }
 }

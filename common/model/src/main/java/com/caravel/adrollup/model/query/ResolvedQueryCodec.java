@@ -1,6 +1,9 @@
 package com.caravel.adrollup.model.query;
 
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.schema.DeclaredField;
+import com.caravel.adrollup.model.schema.FieldKind;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.time.ZoneOffsets;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The JSON form in which a query travels between nodes and is stored: the request, and what the
- * first node took from its zone rules and the catalog. Every part of an answer therefore uses that
- * node's versions of both.
+ * first node took from its zone rules, the catalog and the schema. Every part of an answer
+ * therefore uses that node's versions of them.
  */
 public final class ResolvedQueryCodec {
   private static final String FIELD = "resolved";
@@ -29,7 +32,8 @@ public final class ResolvedQueryCodec {
       @Nullable TimeShift shift,
       SortedMap<Long, String> currencies,
       @JsonInclude(JsonInclude.Include.NON_EMPTY)
-          @Nullable Map<Long, List<CurrencyPeriod>> currencyPeriods) {}
+          @Nullable Map<Long, List<CurrencyPeriod>> currencyPeriods,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Schema schema) {}
 
   private ResolvedQueryCodec() {}
 
@@ -52,7 +56,8 @@ public final class ResolvedQueryCodec {
                     zone,
                     query.shift(),
                     new TreeMap<>(query.currencies()),
-                    query.currencyPeriods())));
+                    query.currencyPeriods(),
+                    trimSchema(query))));
   }
 
   /** Decodes a result of {@link #encodeQuery}, or a plain request, as release 0.1.0 stored it. */
@@ -63,11 +68,25 @@ public final class ResolvedQueryCodec {
     ObjectNode request = fields.objectNode().setAll(fields);
     Resolution resolution = Json.MAPPER.convertValue(request.remove(FIELD), Resolution.class);
     RequestContext context =
-        new RequestContext(null, resolution::currencies, resolution.zone().toZone());
+        new RequestContext(null, resolution::currencies, resolution.zone().toZone())
+            .withSchema(Objects.requireNonNullElse(resolution.schema(), Schema.BUILT_IN));
     return ReportQueryParser.parseQuery(new RequestValue("", request), context).toBuilder()
         .shift(resolution.shift())
         .currencies(resolution.currencies())
         .currencyPeriods(Objects.requireNonNullElse(resolution.currencyPeriods(), Map.of()))
         .build();
+  }
+
+  /** Leaves out the dimensions that query does not use, and the other metrics unless it has any. */
+  private static Schema trimSchema(ReportQuery query) {
+    List<DeclaredField> used = query.listUsedFields();
+    boolean usesFormula = used.stream().anyMatch(field -> field.kind() == FieldKind.METRIC);
+    return query
+        .schema()
+        .retainFields(
+            field ->
+                used.contains(field)
+                    || field.kind() == FieldKind.EVENT_TYPE
+                    || (usesFormula && !field.kind().isDimension()));
   }
 }

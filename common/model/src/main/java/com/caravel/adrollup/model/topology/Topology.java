@@ -1,6 +1,7 @@
 package com.caravel.adrollup.model.topology;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.settings.Settings;
@@ -8,6 +9,7 @@ import com.caravel.adrollup.model.settings.SplitSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,7 +27,9 @@ public record Topology(
     List<Shard> shards,
     Settings settings,
     List<DataLoss> dataLosses,
-    List<RetiredGroup> retiredGroups) {
+    List<RetiredGroup> retiredGroups,
+    @SinceFeatureLevel(FeatureLevel.RELEASE_0_4) Schema schema) {
+
   /** The number of nodes in a site group and of replicas in a shard. */
   public static final int REPLICATION_FACTOR = 3;
 
@@ -38,9 +42,10 @@ public record Topology(
     shards = shards.stream().sorted(Comparator.comparingInt(Shard::id)).toList();
     dataLosses = List.copyOf(dataLosses);
     retiredGroups = List.copyOf(retiredGroups);
+    schema = Objects.requireNonNullElse(schema, Schema.BUILT_IN);
   }
 
-  /** Creates a topology without declared losses or retired groups. */
+  /** Creates a topology without declared losses, retired groups or declared fields. */
   public Topology(
       String clusterId,
       long version,
@@ -48,7 +53,8 @@ public record Topology(
       List<SiteGroup> groups,
       List<Shard> shards,
       Settings settings) {
-    this(clusterId, version, nodes, groups, shards, settings, List.of(), List.of());
+    this(
+        clusterId, version, nodes, groups, shards, settings, List.of(), List.of(), Schema.BUILT_IN);
   }
 
   /**

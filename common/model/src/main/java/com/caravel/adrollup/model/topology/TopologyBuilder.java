@@ -1,6 +1,7 @@
 package com.caravel.adrollup.model.topology;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.settings.Settings;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ public final class TopologyBuilder {
   private final List<DataLoss> dataLosses;
   private final List<RetiredGroup> retiredGroups;
   private Settings settings;
+  private Schema schema;
   private String clusterId;
   private long version;
 
@@ -25,6 +27,7 @@ public final class TopologyBuilder {
     clusterId = base.clusterId();
     version = base.version() + 1;
     settings = base.settings();
+    schema = base.schema();
     base.nodes().forEach(this::putNode);
     base.groups().forEach(this::putGroup);
     base.shards().forEach(this::putShard);
@@ -83,6 +86,11 @@ public final class TopologyBuilder {
     return this;
   }
 
+  public TopologyBuilder setSchema(Schema newSchema) {
+    schema = newSchema;
+    return this;
+  }
+
   public TopologyBuilder setClusterId(String newClusterId) {
     clusterId = newClusterId;
     return this;
@@ -103,6 +111,7 @@ public final class TopologyBuilder {
         List.copyOf(shardsById.values()),
         settings,
         dataLosses,
-        retiredGroups);
+        retiredGroups,
+        schema);
   }
 }

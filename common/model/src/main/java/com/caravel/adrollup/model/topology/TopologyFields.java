@@ -1,6 +1,7 @@
 package com.caravel.adrollup.model.topology;
 
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.lang.reflect.RecordComponent;
@@ -57,6 +58,7 @@ public final class TopologyFields {
     return switch (value) {
       case null -> true;
       case String text -> text.isEmpty();
+      case Schema schema -> schema.isEmpty();
       case Collection<?> elements -> elements.isEmpty();
       case Map<?, ?> entries -> entries.isEmpty();
       default -> false;

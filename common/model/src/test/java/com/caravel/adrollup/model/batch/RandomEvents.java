@@ -1,5 +1,6 @@
 package com.caravel.adrollup.model.batch;
 
+import com.caravel.adrollup.model.event.DeclaredValues;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
@@ -35,7 +36,7 @@ final class RandomEvents {
     return new Event(
         id,
         random.nextLong(1L << 41),
-        EventType.fromCode(random.nextInt(EventType.COUNT)),
+        EventType.fromCode(random.nextInt(EventType.BUILT_IN_COUNT)),
         random.nextInt(3),
         Long.MAX_VALUE - random.nextInt(2),
         0,
@@ -53,6 +54,7 @@ final class RandomEvents {
         random.nextInt(Event.MAX_REVISION + 1),
         random.nextBoolean(),
         "é".repeat(random.nextInt(3) * Event.MAX_REASON_BYTES / 4),
-        random.nextBoolean() ? 0 : random.nextLong(1L << 41));
+        random.nextBoolean() ? 0 : random.nextLong(1L << 41),
+        DeclaredValues.NONE);
   }
 }

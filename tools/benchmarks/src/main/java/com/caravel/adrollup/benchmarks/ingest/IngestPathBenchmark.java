@@ -161,7 +161,7 @@ public final class IngestPathBenchmark {
   /** Formats batch without quoting. A value that needs quotes makes parseBody fail. */
   private static byte[] formatCsv(EventBatch batch) {
     StringBuilder text = new StringBuilder("event_id,event_time,type,cost_micros,revenue_micros");
-    Arrays.stream(Dimension.values())
+    Dimension.BUILT_IN.stream()
         .forEach(dimension -> text.append(',').append(dimension.getFieldName()));
     for (Event event : batch.toEvents()) {
       text.append('\n').append(event.eventId());
@@ -171,7 +171,7 @@ public final class IngestPathBenchmark {
                   event.type().getApiName(),
                   event.costMicros(),
                   event.revenueMicros()),
-              Arrays.stream(Dimension.values()).map(event::getValue))
+              Dimension.BUILT_IN.stream().map(event::getValue))
           .forEach(value -> text.append(',').append(value));
     }
     return text.toString().getBytes(UTF_8);

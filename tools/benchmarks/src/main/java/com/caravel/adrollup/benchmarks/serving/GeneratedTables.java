@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The serving tables of {@link EventDays}: for each span, one for each group of advertisers. */
 final class GeneratedTables implements AutoCloseable {
-  private static final List<Dimension> DIMENSIONS = List.of(Dimension.values());
+  private static final List<Dimension> DIMENSIONS = Dimension.BUILT_IN;
   private static final int BATCH_EVENT_COUNT = 1 << 16;
 
   /** The large advertiser has tables of its own, and the others share these many. */

@@ -23,7 +23,6 @@ import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
@@ -65,8 +64,7 @@ final class TableReports {
           ReportQuery edgeQuery =
               query.toBuilder()
                   .range(table.getSpec().fromMs(), table.getSpec().toMs())
-                  .metrics(
-                      Arrays.stream(Metric.values()).filter(metric -> !metric.isRatio()).toList())
+                  .metrics(Metric.BUILT_IN.stream().filter(metric -> !metric.isRatio()).toList())
                   .build();
           GroupSelection all =
               new Subquery(edgeQuery).selectAllGroups(Integer.MAX_VALUE - 1, List.of());

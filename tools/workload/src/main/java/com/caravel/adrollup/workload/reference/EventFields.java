@@ -33,7 +33,7 @@ final class EventFields {
       case "os" -> Event::os;
       case "browser" -> Event::browser;
       case "ad_format" -> Event::adFormat;
-      case "type" -> event -> event.type().name().toLowerCase(Locale.ROOT);
+      case "type" -> event -> event.type().getApiName();
       default -> throw new IllegalArgumentException("Unknown dimension=" + dimension);
     };
   }

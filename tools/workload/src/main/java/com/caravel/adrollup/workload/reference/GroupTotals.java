@@ -1,6 +1,7 @@
 package com.caravel.adrollup.workload.reference;
 
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
 import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +25,9 @@ final class GroupTotals {
   }
 
   void addEvent(Event event) {
-    switch (event.type()) {
-      case IMPRESSION -> impressions++;
-      case CLICK -> clicks++;
-      case CONVERSION -> conversions++;
-    }
+    impressions += event.type() == EventType.IMPRESSION ? 1 : 0;
+    clicks += event.type() == EventType.CLICK ? 1 : 0;
+    conversions += event.type() == EventType.CONVERSION ? 1 : 0;
     try {
       cost = Math.addExact(cost, event.costMicros());
     } catch (ArithmeticException _) {

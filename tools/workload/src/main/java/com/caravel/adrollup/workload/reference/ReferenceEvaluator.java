@@ -33,7 +33,7 @@ public final class ReferenceEvaluator {
     Map<List<Object>, Event> winners = new LinkedHashMap<>();
     for (Event event : events) {
       List<Object> identity =
-          List.of(event.advertiser(), event.type().name(), event.eventTimeMs(), event.eventId());
+          List.of(event.advertiser(), event.type(), event.eventTimeMs(), event.eventId());
       winners.merge(identity, event, BinaryOperator.minBy(CONFLICT_ORDER));
     }
     return List.copyOf(winners.values());
