@@ -13,6 +13,7 @@ import com.caravel.adrollup.benchmarks.serving.ServingTablesCommand;
 import com.caravel.adrollup.benchmarks.shardday.IsolationCommand;
 import com.caravel.adrollup.benchmarks.shardday.ShardDayCommand;
 import com.caravel.adrollup.benchmarks.shardday.StripingCommand;
+import com.caravel.adrollup.benchmarks.steady.SteadyCommand;
 import com.caravel.adrollup.benchmarks.store.DictionaryCommand;
 import com.caravel.adrollup.benchmarks.store.HistoryCommand;
 import com.caravel.adrollup.benchmarks.store.ReplayCommand;
@@ -37,6 +38,7 @@ import picocli.CommandLine.Command;
       ReplayCommand.class,
       HistoryCommand.class,
       LifetimeCommand.class,
+      SteadyCommand.class,
       ScaleCommand.class,
       ScenarioCommand.class,
       BackupBenchmark.class,

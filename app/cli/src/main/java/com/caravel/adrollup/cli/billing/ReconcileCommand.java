@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -86,6 +87,21 @@ public final class ReconcileCommand implements Callable<Integer> {
   /** Prints the progress of a run until it finishes. */
   public static RunStatus waitForRun(ApiClient client, String id)
       throws IOException, InterruptedException {
+    RunStatus result =
+        waitForRun(
+            client,
+            id,
+            run ->
+                System.err.printf(
+                    "\r%.0f%%: %,d log events and %,d replica rows checked",
+                    100 * run.progress(), run.logEventCount(), run.rowCount()));
+    System.err.println();
+    return result;
+  }
+
+  /** Passes the status of a run to listener until it finishes. */
+  public static RunStatus waitForRun(ApiClient client, String id, Consumer<RunStatus> listener)
+      throws IOException, InterruptedException {
     RunStatus run;
     do {
       Thread.sleep(POLL_INTERVAL);
@@ -102,11 +118,8 @@ public final class ReconcileCommand implements Callable<Integer> {
                           "The coordinator of run %s has stopped; run the command again"
                               .formatted(id)));
       run = Json.MAPPER.treeToValue(match, RunStatus.class);
-      System.err.printf(
-          "\r%.0f%%: %,d log events and %,d replica rows checked",
-          100 * run.progress(), run.logEventCount(), run.rowCount());
+      listener.accept(run);
     } while (run.finishedAt() == null);
-    System.err.println();
     return run;
   }
 }

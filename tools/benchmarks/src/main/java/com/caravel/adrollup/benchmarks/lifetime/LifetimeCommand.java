@@ -39,6 +39,7 @@ public final class LifetimeCommand implements Callable<Integer> {
   private static final long STEP_MS = 250;
   private static final int MIN_BATCH_SIZE = 200;
   private static final int MAX_BATCH_SIZE = 5_000;
+  private static final int MIN_FLUSH_ROW_COUNT = 60_000;
   private static final int SCAN_COUNT = 200;
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
 
@@ -54,7 +55,7 @@ public final class LifetimeCommand implements Callable<Integer> {
       names = "--event-rate",
       description =
           "Events per simulated second. A production shard has 29,000 (default: ${DEFAULT-VALUE}).")
-  private int eventRate = 200;
+  private int eventRate = 100;
 
   @Option(
       names = "--duration",
@@ -101,7 +102,10 @@ public final class LifetimeCommand implements Callable<Integer> {
       description = "Share of the batches that are sent again, at a random later time.")
   private int repeatPercent;
 
-  @Option(names = "--set", description = "A store setting, as KEY=VALUE.")
+  @Option(
+      names = "--set",
+      description =
+          "A store setting, as KEY=VALUE. Below 6,000 events per second, store_flush_interval is up to 10m by default.")
   private Map<String, String> settingValues = new HashMap<>();
 
   @Option(names = "--seed", description = "Seed of the data (default: random).")
@@ -109,11 +113,13 @@ public final class LifetimeCommand implements Callable<Integer> {
 
   private final StageMeter meter = new StageMeter();
   private final List<Long> scanNanos = new ArrayList<>();
+  private final PlannedRows plannedRows = new PlannedRows();
   private int sealedDayCount;
 
   @Override
   public Integer call() throws IOException {
-    Settings settings = Settings.DEFAULTS;
+    Settings settings =
+        Settings.DEFAULTS.with(StoreSettings.FLUSH_INTERVAL.key(), getFlushInterval());
     for (var entry : settingValues.entrySet()) {
       settings = settings.with(entry.getKey(), entry.getValue());
     }
@@ -129,6 +135,14 @@ public final class LifetimeCommand implements Callable<Integer> {
     }
     printResult(store.getStatus(), eventCount);
     return store.getStatus().eventCount() == eventCount ? 0 : 1;
+  }
+
+  /**
+   * Returns the default interval at production's rate, and a longer one at lower rates. Days of
+   * nearly empty flushes would take most of the run.
+   */
+  private String getFlushInterval() {
+    return Math.clamp(MIN_FLUSH_ROW_COUNT / eventRate, 10, 600) + "s";
   }
 
   /** Returns the number of distinct events. */
@@ -166,6 +180,7 @@ public final class LifetimeCommand implements Callable<Integer> {
         long startNanos = meter.getNanos(Stage.SCAN);
         store.scanAdvertiser(catalog.getAdvertiserId(0));
         scanNanos.add(meter.getNanos(Stage.SCAN) - startNanos);
+        store.readSnapshot(snapshot -> plannedRows.sampleReports(snapshot, catalog));
       }
       if (timeMs >= recountTimeMs) {
         recountTimeMs += intervalMs;
@@ -229,6 +244,7 @@ public final class LifetimeCommand implements Callable<Integer> {
       output.printf(
           "Scan of the large advertiser by campaign, CPU ms: p50 %.1f, p90 %.1f%n",
           nanos[nanos.length / 2] / 1e6, nanos[nanos.length * 9 / 10] / 1e6);
+      output.println(plannedRows);
     }
     output.flush();
   }

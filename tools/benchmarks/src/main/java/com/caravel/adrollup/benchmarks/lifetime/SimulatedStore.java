@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A store on the local disk, whose clock is simulated and whose tasks all run on one thread. */
@@ -142,6 +143,12 @@ final class SimulatedStore {
       if (set.structureCheck().get().isPresent() || !verifier.findWrongRollups(set).isEmpty()) {
         throw new IllegalStateException("The cube %s is wrong".formatted(set.fileName()));
       }
+    }
+  }
+
+  void readSnapshot(Consumer<StoreSnapshot> reader) {
+    try (StoreSnapshot snapshot = store.pinSnapshot()) {
+      reader.accept(snapshot);
     }
   }
 

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.benchmarks.scale;
 
 import com.caravel.adrollup.benchmarks.load.ClusterClient;
+import com.caravel.adrollup.benchmarks.load.ProcessCpu;
 import com.caravel.adrollup.cli.Main;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.cli.local.LocalCluster;
@@ -9,7 +10,6 @@ import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.system.JvmCommands;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.DoubleStream;
-import java.util.stream.Stream;
 
 /**
  * A local cluster of six sites in which each central node can have one CPU of its own. The site
@@ -30,8 +29,6 @@ final class PinnedCluster implements AutoCloseable {
       "-XX:ActiveProcessorCount=1 -Xms1g -Xmx1g -XX:+AlwaysPreTouch -XX:CompileThresholdScaling=0.25";
   private static final String SITE_OPTIONS = "-XX:ActiveProcessorCount=2 -XX:-AlwaysPreTouch";
   private static final Duration CONTROL_DURATION = Duration.ofSeconds(2);
-  private static final int USER_TIME_FIELD_INDEX = 12;
-  private static final double TICKS_PER_SECOND = 100;
 
   private final LocalCluster cluster;
   private final List<Integer> cpus = CpuAffinity.readAllowedCpus();
@@ -98,8 +95,10 @@ final class PinnedCluster implements AutoCloseable {
       long pid = Objects.requireNonNull(node.pid());
       if (pinned && node.role() == NodeRole.CENTRAL) {
         CpuAffinity.pinProcess(pid, List.of(centralCpus.next()));
-        for (Path thread : listCompilerThreads(pid)) {
-          CpuAffinity.pinThread(thread.getFileName().toString(), compilerCpus);
+        for (var thread : ProcessCpu.read(pid).threads().entrySet()) {
+          if (thread.getValue().isCompiler()) {
+            CpuAffinity.pinThread(thread.getKey(), compilerCpus);
+          }
         }
       } else {
         CpuAffinity.pinProcess(pid, sharedCpus);
@@ -128,7 +127,8 @@ final class PinnedCluster implements AutoCloseable {
   double[] readCentralCpuSeconds() throws IOException {
     DoubleStream.Builder result = DoubleStream.builder();
     for (long pid : listCentralPids()) {
-      result.add(readCpuSeconds(Path.of("/proc/" + pid)) - readCompilerCpuSeconds(pid));
+      ProcessCpu cpu = ProcessCpu.read(pid);
+      result.add(cpu.seconds() - cpu.getCompilerSeconds());
     }
     return result.build().toArray();
   }
@@ -137,15 +137,7 @@ final class PinnedCluster implements AutoCloseable {
   double readCompilerCpuSeconds() throws IOException {
     double seconds = 0;
     for (long pid : listCentralPids()) {
-      seconds += readCompilerCpuSeconds(pid);
-    }
-    return seconds;
-  }
-
-  private static double readCompilerCpuSeconds(long pid) throws IOException {
-    double seconds = 0;
-    for (Path thread : listCompilerThreads(pid)) {
-      seconds += readCpuSeconds(thread);
+      seconds += ProcessCpu.read(pid).getCompilerSeconds();
     }
     return seconds;
   }
@@ -180,30 +172,5 @@ final class PinnedCluster implements AutoCloseable {
 
   private List<Long> listCentralPids() throws IOException {
     return listCentralNodes().stream().map(node -> Objects.requireNonNull(node.pid())).toList();
-  }
-
-  private static List<Path> listCompilerThreads(long pid) throws IOException {
-    try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid, "task"))) {
-      return threads.filter(PinnedCluster::isCompilerThread).toList();
-    }
-  }
-
-  private static boolean isCompilerThread(Path thread) {
-    try {
-      return Files.readString(thread.resolve("comm")).contains("CompilerThre");
-    } catch (IOException _) {
-      // The thread has ended.
-      return false;
-    }
-  }
-
-  private static double readCpuSeconds(Path task) throws IOException {
-    String status = Files.readString(task.resolve("stat"));
-    return Stream.of(status.substring(status.lastIndexOf(')')).split(" ", -1))
-            .skip(USER_TIME_FIELD_INDEX)
-            .limit(2)
-            .mapToLong(Long::parseLong)
-            .sum()
-        / TICKS_PER_SECOND;
   }
 }
