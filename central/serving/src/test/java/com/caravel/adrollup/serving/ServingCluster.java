@@ -62,7 +62,7 @@ final class ServingCluster {
   static final long ROUND_MS = 1_000;
   static final Settings SETTINGS =
       Settings.DEFAULTS
-          .with("serving_tables", "true")
+          .with("serving_min_day_rows", "1")
           .with("serving_partition_rows", "40")
           .with("store_flush_interval", "1s")
           .with("store_rollup_min_rows", "1");

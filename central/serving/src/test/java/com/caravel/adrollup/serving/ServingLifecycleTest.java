@@ -419,6 +419,18 @@ class ServingLifecycleTest {
   }
 
   @Test
+  void smallDaysStayOnTheShards() {
+    cluster.waitForTables();
+
+    cluster.changeSettings(
+        settings -> settings.with("serving_min_day_rows", "1000"), Retention.KEEP_ALL);
+    cluster.waitForTables();
+
+    assertThat(countServingRows(COORDINATOR, LARGE)).isZero();
+    assertThat(cluster.listHoldersByFile()).isEmpty();
+  }
+
+  @Test
   void nearlyFullDiskLosesItsTables() {
     cluster.waitForTables();
     String holder = listHolders(SMALL).getFirst();

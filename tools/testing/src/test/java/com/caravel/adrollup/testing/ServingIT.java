@@ -67,7 +67,7 @@ class ServingIT {
           "2",
           "--detach",
           "--set",
-          "serving_tables=true",
+          "serving_min_day_rows=1",
           "--set",
           "serving_partition_rows=500",
           "--set",

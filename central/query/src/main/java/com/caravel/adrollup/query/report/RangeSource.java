@@ -5,7 +5,9 @@ import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.ScanSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The rows of {@code source} whose event times are in {@code ranges}.
@@ -22,6 +24,16 @@ public record RangeSource(ScanSource source, List<TimeRange> ranges) implements 
     return excludedRanges.isEmpty()
         ? source
         : new RangeSource(source, ALL_TIMES.subtractRanges(excludedRanges));
+  }
+
+  /** Sorts disjoint {@code ranges}, and joins the adjacent ones. */
+  public static List<TimeRange> joinRanges(Stream<TimeRange> ranges) {
+    List<TimeRange> joined = new ArrayList<>();
+    for (TimeRange range : ranges.sorted(Comparator.comparingLong(TimeRange::fromMs)).toList()) {
+      boolean isAdjacent = !joined.isEmpty() && joined.getLast().toMs() == range.fromMs();
+      joined.add(isAdjacent ? new TimeRange(joined.removeLast().fromMs(), range.toMs()) : range);
+    }
+    return joined;
   }
 
   @Override

@@ -42,6 +42,7 @@ public final class DayLayout {
   record Inputs(
       SortedMap<Integer, Seal> sealsByShard,
       Set<Long> purgedAdvertisers,
+      long minDayRows,
       long minPartitionRows,
       int nodeCount) {}
 
@@ -62,15 +63,18 @@ public final class DayLayout {
   DayLayout(long dayStartMs, Inputs inputs, List<SealSummary> summaries) {
     this.dayStartMs = dayStartMs;
     this.inputs = inputs;
-    buckets = DigestMap.sumMaps(summaries.stream().map(SealSummary::buckets).toList());
+    DigestMap allBuckets = DigestMap.sumMaps(summaries.stream().map(SealSummary::buckets).toList());
+    long dayRowCount = allBuckets.countRows();
+    boolean hasTables = dayRowCount >= inputs.minDayRows();
+    buckets = hasTables ? allBuckets : DigestMap.EMPTY;
     DigestMap listed =
         DigestMap.sumMaps(summaries.stream().map(SealSummary::largeAdvertisers).toList());
-    long dayRowCount = buckets.countRows();
     // The sum is an advertiser's whole digest only if every shard lists it.
     largeAdvertisers =
         listed.filterKeys(
             id ->
-                summaries.stream()
+                hasTables
+                    && summaries.stream()
                         .allMatch(
                             summary -> summary.largeAdvertisers().getDigest(id).rowCount() > 0)
                     && !inputs.purgedAdvertisers().contains(id)

@@ -185,6 +185,7 @@ public final class LayoutCatalog {
                   new DayLayout.Inputs(
                       seals,
                       settings.get(RetentionSettings.PURGED_ADVERTISERS),
+                      settings.get(ServingSettings.MIN_DAY_ROWS),
                       settings.get(ServingSettings.PARTITION_ROWS),
                       nodeCount);
               DayLayout layout = layoutsByDay.get(day);

@@ -5,15 +5,10 @@ import java.util.List;
 
 /** The cluster settings of serving tables. */
 public final class ServingSettings {
-  /**
-   * With tables, a report reads each group of a sealed day once, instead of once on every shard. It
-   * is off until full-size runs and the history check have covered it. Turn it on to measure that
-   * gain on a cluster of several shards; see journal/serving-cluster.md.
-   */
   public static final Setting<Boolean> ENABLED =
       new Setting<>(
           "serving_tables",
-          "false",
+          "true",
           "Whether central nodes build serving tables, and reports read them.",
           ServingSettings::parseBoolean);
 
@@ -23,7 +18,14 @@ public final class ServingSettings {
           250_000,
           "Fewest events in an average partition of a large advertiser's day.");
 
-  public static final List<Setting<?>> ALL = List.of(ENABLED, PARTITION_ROWS);
+  /** Below this, a table's round trip costs more than it saves; see journal/serving-cluster.md. */
+  public static final Setting<Long> MIN_DAY_ROWS =
+      Setting.ofLong(
+          "serving_min_day_rows",
+          1_000_000,
+          "Fewest events of all advertisers in a UTC day that has serving tables.");
+
+  public static final List<Setting<?>> ALL = List.of(ENABLED, PARTITION_ROWS, MIN_DAY_ROWS);
 
   private ServingSettings() {}
 

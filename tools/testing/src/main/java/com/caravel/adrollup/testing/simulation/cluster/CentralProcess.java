@@ -5,7 +5,6 @@ import com.caravel.adrollup.mirror.Mirror;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.serving.ServingService;
-import com.caravel.adrollup.serving.placement.ServingSettings;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -21,7 +20,7 @@ public final class CentralProcess {
   private final Mirror mirror;
   private final Replica replica;
   private final QueryService queryService;
-  private @Nullable ServingService servingService;
+  private final ServingService servingService;
   private @Nullable ShardStore store;
 
   CentralProcess(NodeEnvironment environment, ObjectStorage archive) {
@@ -34,11 +33,8 @@ public final class CentralProcess {
             environment,
             replica::pinSnapshot,
             new ShardEngine(environment.loop(), QUERY_MEMORY_BYTES));
-    // Its rounds would change the schedule of every seed, so only runs with tables have it.
-    if (environment.settings().get(ServingSettings.ENABLED)) {
-      servingService = new ServingService(queryService, replica::getStoreBytes);
-      servingService.start();
-    }
+    servingService = new ServingService(queryService, replica::getStoreBytes);
+    servingService.start();
     environment
         .loop()
         .haltOnFailure(
@@ -63,8 +59,7 @@ public final class CentralProcess {
     return queryService;
   }
 
-  /** Returns null unless serving tables were on when the process started. */
-  public @Nullable ServingService getServingService() {
+  public ServingService getServingService() {
     return servingService;
   }
 

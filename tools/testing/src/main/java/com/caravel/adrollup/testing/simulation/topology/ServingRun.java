@@ -14,7 +14,6 @@ import com.caravel.adrollup.testing.simulation.cluster.CentralProcess;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -49,7 +48,6 @@ public final class ServingRun {
     RunConfiguration configuration = TopologyRun.drawConfiguration(seed);
     Settings settings =
         SealRun.enableSealing(configuration.topology().settings())
-            .with(ServingSettings.ENABLED.key(), "true")
             .with(ServingSettings.PARTITION_ROWS.key(), seed % 4 < 2 ? "2" : "1000");
     if (seed % 7 == 0) {
       // Events are up to two days old, so the older day is archived.
@@ -109,8 +107,7 @@ public final class ServingRun {
     if (central == null || central.getStore() == null) {
       return true;
     }
-    CompletableFuture<ServingStatus> status =
-        Objects.requireNonNull(central.getServingService()).fetchStatus();
+    CompletableFuture<ServingStatus> status = central.getServingService().fetchStatus();
     boolean hasUnsealedDay =
         central.getStore().startSealing().listDays().stream().anyMatch(day -> day.build() == null);
     // A node that halts never answers.
