@@ -34,6 +34,15 @@ public interface StoreSnapshot extends ScanSource, AutoCloseable {
   /** Returns this snapshot's rows, divided into those of sealed days and all others. */
   SealedRows getSealedRows();
 
+  /** Returns this snapshot's rows, divided by their times of saving. */
+  SavedRows getSavedRows();
+
+  /**
+   * Returns another snapshot of this one's flushed rows alone, which may stay open for any time.
+   * Its coverage and watermarks are the durable ones.
+   */
+  StoreSnapshot pinFlushedRows();
+
   Coverage getCoverage();
 
   Retention getRetention();

@@ -78,7 +78,7 @@ final class StoreModel {
   }
 
   /** Returns the non-zero sums by advertiser, bucket end, dimension values and measure. */
-  static Map<List<Object>, BigInteger> aggregateScans(StoreSnapshot snapshot, ScanRequest request) {
+  static Map<List<Object>, BigInteger> aggregateScans(ScanSource snapshot, ScanRequest request) {
     Map<List<Object>, BigInteger> sums = new HashMap<>();
     ReadBuffers buffers = new ReadBuffers();
     for (Scan scan : snapshot.planScans(request)) {

@@ -33,6 +33,7 @@ public final class Memtable {
   private final WordArena arena;
   private final SectionRuns runs = new SectionRuns();
   private final SupersededIndex supersededIndex = new SupersededIndex();
+  private final ChunkSavedTimes savedTimes = new ChunkSavedTimes();
   private RowBuffer[] chunks = new RowBuffer[4];
   private LongBuffer[] chunkKeys = new LongBuffer[4];
   private int chunkCount;
@@ -65,6 +66,10 @@ public final class Memtable {
   /** Returns the position of the row with reference in its chunk. */
   public static int getChunkRow(int reference) {
     return reference & (MAX_CHUNK_ROWS - 1);
+  }
+
+  ChunkSavedTimes getSavedTimes() {
+    return savedTimes;
   }
 
   public SupersededIndex getSupersededIndex() {
@@ -190,6 +195,7 @@ public final class Memtable {
         runs.createView(),
         idWordCount,
         new MemtableView.Totals(
+            chunkCount,
             rowCount,
             eventCount,
             minSortKey.get() >> RowBuffer.KEY_HASH_BITS,

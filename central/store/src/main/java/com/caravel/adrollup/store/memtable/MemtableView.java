@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.row.BodyHasher;
 import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.store.row.KeySorter;
 import com.caravel.adrollup.store.row.RowBuffer;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The rows that a {@link Memtable} had at one moment. Immutable and thread-safe. */
 public final class MemtableView {
   /** The counts of all rows, and inclusive bounds of their times. */
-  record Totals(long rowCount, long eventCount, long minTimeMs, long maxTimeMs) {}
+  record Totals(int chunkCount, long rowCount, long eventCount, long minTimeMs, long maxTimeMs) {}
 
   private final Memtable memtable;
   private final RowBuffer[] chunks;
@@ -122,6 +123,84 @@ public final class MemtableView {
                 keys.get(keys.capacity() / 2 + row),
                 rows.getSavedAtMs(row),
                 sectionIds[sectionIndex]);
+          }
+        });
+  }
+
+  public boolean hasSupersededRows(long advertiser) {
+    return Arrays.stream(findSections(advertiser, Long.MIN_VALUE, Long.MAX_VALUE))
+        .anyMatch(Sections::isSuperseded);
+  }
+
+  /**
+   * Returns what the rows of advertiser, or of all, in [fromMs, toMs) would add to {@link
+   * com.caravel.adrollup.store.SavedRows#computeChecksum}.
+   */
+  public long computeChecksum(@Nullable Long advertiser, long fromMs, long toMs, long cutoffMs) {
+    long[] sum = {0};
+    for (int sectionId : findSections(advertiser, fromMs, toMs)) {
+      visitEarlierRows(
+          sectionId,
+          fromMs,
+          toMs,
+          cutoffMs,
+          (reference, rows, row) ->
+              sum[0] +=
+                  Sections.getRowWeight(sectionId)
+                      * BodyHasher.computeDigestTerm(
+                          Memtable.getBodyHash(chunkKeys, reference),
+                          rows.getSavedAtMs(row),
+                          false));
+    }
+    return sum[0];
+  }
+
+  /**
+   * Adds to target the negation of a section's rows in [fromMs, toMs) that were saved before
+   * cutoffMs and are not void.
+   */
+  public void subtractEarlierRows(
+      int sectionId, long fromMs, long toMs, long cutoffMs, List<Scan> target) {
+    RowSelection selection = new RowSelection(fromMs, toMs, 0, false);
+    visitEarlierRows(
+        sectionId,
+        fromMs,
+        toMs,
+        cutoffMs,
+        (reference, rows, row) -> {
+          if (!rows.isVoid(row)) {
+            selection.addRow(reference, rows.getTimeMs(row));
+          }
+        });
+    if (selection.getRowCount() > 0) {
+      target.add(
+          new MemtableScan(getDictionary(), chunks, Sections.negateSection(sectionId), selection));
+    }
+  }
+
+  private interface RowVisitor {
+    void visitRow(int reference, RowBuffer chunk, int chunkRow);
+  }
+
+  private void visitEarlierRows(
+      int sectionId, long fromMs, long toMs, long cutoffMs, RowVisitor visitor) {
+    if (sections.countRows(sectionId) == 0) {
+      return;
+    }
+    long[] minTimesMs = memtable.getSavedTimes().getMinTimesMs(chunks, totals.chunkCount());
+    sections.forEachRun(
+        sectionId,
+        (_, firstReference, count) -> {
+          if (minTimesMs[firstReference >>> Memtable.CHUNK_ROW_BITS] < cutoffMs) {
+            RowBuffer rows = Memtable.getChunk(chunks, firstReference);
+            for (int reference = firstReference; reference < firstReference + count; reference++) {
+              int row = Memtable.getChunkRow(reference);
+              if (rows.getSavedAtMs(row) < cutoffMs
+                  && rows.getTimeMs(row) >= fromMs
+                  && rows.getTimeMs(row) < toMs) {
+                visitor.visitRow(reference, rows, row);
+              }
+            }
           }
         });
   }

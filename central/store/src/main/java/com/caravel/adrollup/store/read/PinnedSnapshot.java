@@ -16,18 +16,21 @@ import com.caravel.adrollup.store.RowExport;
 import com.caravel.adrollup.store.RowFilter;
 import com.caravel.adrollup.store.RowHashes;
 import com.caravel.adrollup.store.RowSummary;
+import com.caravel.adrollup.store.SavedRows;
 import com.caravel.adrollup.store.SavedTimeScan;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.SealedRows;
 import com.caravel.adrollup.store.StoreDictionary;
 import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.store.StoreSnapshot.Reader;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Partition;
+import com.caravel.adrollup.store.version.Progress;
 import com.caravel.adrollup.store.version.StoreView;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,6 +69,27 @@ public final class PinnedSnapshot implements StoreSnapshot {
 
     void release();
   }
+
+  private static final Memory NO_MEMTABLES =
+      new Memory() {
+        @Override
+        public boolean hasMemtables() {
+          return false;
+        }
+
+        @Override
+        public boolean tryRetain() {
+          return true;
+        }
+
+        @Override
+        public CompletableFuture<PinnedSnapshot> pinReplacement() {
+          throw new IllegalStateException("A snapshot without memtables needs no replacement");
+        }
+
+        @Override
+        public void release() {}
+      };
 
   public PinnedSnapshot(StoreView view, ScanTranslator translator, Memory memory) {
     this(view, translator, memory, (_, timeMs) -> timeMs);
@@ -133,6 +157,23 @@ public final class PinnedSnapshot implements StoreSnapshot {
   @Override
   public SealedRows getSealedRows() {
     return new ViewSealedRows(view, translator);
+  }
+
+  @Override
+  public SavedRows getSavedRows() {
+    return new ViewSavedRows(view, translator);
+  }
+
+  @Override
+  public StoreSnapshot pinFlushedRows() {
+    view.version().retain();
+    Progress durable = view.version().getContents().progress();
+    return new PinnedSnapshot(
+        view.withoutMemtables()
+            .withProgress(durable.union(new Progress(Coverage.EMPTY, Map.of(), getRetention()))),
+        new ScanTranslator(null, (_, _) -> {}),
+        NO_MEMTABLES,
+        watermarkLimiter);
   }
 
   @Override

@@ -52,6 +52,25 @@ public final class Sections {
     return sectionId & ~SUPERSEDED_BIT;
   }
 
+  /** Returns the sections of an advertiser's winners that are not void, with their retractions. */
+  public static IntStream listWinnerSections(int advertiserCode) {
+    return listSections(advertiserCode).filter(id -> !isVoid(id) && !isSuperseded(id));
+  }
+
+  public static IntStream listSupersededSections(int advertiserCode) {
+    return listSections(advertiserCode).filter(Sections::isSuperseded);
+  }
+
+  /** Returns the section whose rows count with the opposite sign. */
+  public static int negateSection(int sectionId) {
+    return sectionId ^ RETRACTION_BIT;
+  }
+
+  /** A superseded section can have void rows too. */
+  public static boolean isVoid(int sectionId) {
+    return (sectionId & VOID_BIT) != 0;
+  }
+
   public static boolean isRetimed(int sectionId) {
     return (sectionId & RETIMED_BIT) != 0;
   }

@@ -43,6 +43,7 @@ public final class Segment {
   private final EventTable rows;
   private final Table sections;
   private @Nullable BodyLayout bodyLayout;
+  private volatile @Nullable SavedTimeIndex savedTimeIndex;
 
   private Segment(DataFile file, SegmentMetadata metadata, Dictionary dictionary) {
     this.file = file;
@@ -119,6 +120,20 @@ public final class Segment {
       bodyLayout = isArchived() ? BodyLayout.UNORDERED : BodyLayout.readLayout(this);
     }
     return bodyLayout;
+  }
+
+  /** Concurrent first calls may get different instances, which only repeats some work. */
+  public SavedTimeIndex getSavedTimeIndex() {
+    SavedTimeIndex index = savedTimeIndex;
+    if (index == null) {
+      index = new SavedTimeIndex(this);
+      savedTimeIndex = index;
+    }
+    return index;
+  }
+
+  SortedRows createReader(ReadBuffers buffers) {
+    return new SortedSegmentRows(this, rows, buffers);
   }
 
   synchronized void setBodyLayout(BodyLayout layout) {
@@ -224,7 +239,7 @@ public final class Segment {
     if (advertiser != null && !mayHaveAdvertiser(advertiser)) {
       return List.of();
     }
-    SortedRows reader = new SortedSegmentRows(this, rows, buffers);
+    SortedRows reader = createReader(buffers);
     IntStream sectionIds =
         advertiser == null
             ? listSections(buffers)

@@ -84,6 +84,11 @@ public final class TableScan implements Scan {
         maxTimeMs);
   }
 
+  /** Returns the number in the table of this scan's row 0. */
+  public int getFirstRow() {
+    return firstRow;
+  }
+
   /** Returns one scan per distinct time, which in a rollup is one per cell. */
   public List<TableScan> splitByTime(ReadBuffers buffers) {
     List<TableScan> parts = new ArrayList<>();

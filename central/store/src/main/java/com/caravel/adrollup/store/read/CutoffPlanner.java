@@ -1,0 +1,181 @@
+package com.caravel.adrollup.store.read;
+
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.ScanRequest;
+import com.caravel.adrollup.store.StoreDictionary;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.dictionary.Translation;
+import com.caravel.adrollup.store.memtable.MemtableView;
+import com.caravel.adrollup.store.row.Sections;
+import com.caravel.adrollup.store.segment.SavedTimeIndex;
+import com.caravel.adrollup.store.segment.Segment;
+import com.caravel.adrollup.store.segment.TableScan;
+import com.caravel.adrollup.store.version.Partition;
+import com.caravel.adrollup.store.version.StoreView;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** Selects the scans of one request of one advertiser on either side of a cutoff of saving. */
+final class CutoffPlanner {
+  private final StoreView view;
+  private final ScanTranslator translator;
+  private final ScanRequest request;
+  private final long advertiser;
+  private final long cutoffMs;
+  private final ReadBuffers buffers = new ReadBuffers();
+
+  /** The raw scans that this planner has selected, with the codes of their own dictionaries. */
+  private final List<Scan> scans = new ArrayList<>();
+
+  /** One section's rows in the request's range, and those of them saved from the cutoff on. */
+  private record DividedScan(TableScan scan, BitSet laterRows) {
+    BitSet selectEarlierRows() {
+      BitSet rows = laterRows.get(0, scan.getRowCount());
+      rows.flip(0, scan.getRowCount());
+      return rows;
+    }
+  }
+
+  CutoffPlanner(StoreView view, ScanTranslator translator, ScanRequest request, long cutoffMs) {
+    this.view = view;
+    this.translator = translator;
+    this.request = request;
+    this.cutoffMs = cutoffMs;
+    advertiser = Objects.requireNonNull(request.advertiser(), "request.advertiser");
+  }
+
+  /** Implements {@link SavedRows#selectLaterWinners}. Call one of the two plan methods, once. */
+  List<Scan> planLaterWinners() {
+    Set<Partition> wholePartitions = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (Partition partition : listPartitions()) {
+      if (planPartition(partition)) {
+        wholePartitions.add(partition);
+      }
+    }
+    subtractUnflushedRows(Sections::listWinnerSections);
+    List<Scan> result =
+        ScanPlanner.planScans(
+            view, translator, request, wholePartitions::contains, view.listMemtables());
+    result.addAll(translateScans());
+    return result;
+  }
+
+  /** Implements {@link SavedRows#selectSupersededBodies}. */
+  List<Scan> planSupersededBodies() {
+    for (Segment segment : Partition.listSegments(listPartitions())) {
+      SavedTimeIndex index = segment.getSavedTimeIndex();
+      if (index.hasSupersededRows() && index.hasEarlierRows(cutoffMs)) {
+        for (DividedScan divided : divideSections(segment, Sections::listSupersededSections)) {
+          TableScan scan = divided.scan();
+          BitSet rows = divided.selectEarlierRows();
+          rows.andNot(
+              index.selectSupersededVoids(
+                  scan.getFirstRow(), scan.getFirstRow() + scan.getRowCount()));
+          SelectedScan.addScan(scan, rows, !scan.isRetraction(), scans);
+        }
+      }
+    }
+    subtractUnflushedRows(Sections::listSupersededSections);
+    return translateScans();
+  }
+
+  private List<Partition> listPartitions() {
+    List<Partition> partitions = new ArrayList<>();
+    view.version().getDays(request.fromMs(), request.toMs()).values().forEach(partitions::addAll);
+    return partitions;
+  }
+
+  /**
+   * Adds either the partition's later rows, or the negation of its earlier ones if those are fewer.
+   *
+   * @return whether it added the negation, so that the whole partition must be read too
+   */
+  private boolean planPartition(Partition partition) {
+    boolean hasEarlierRows = false;
+    boolean hasLaterRows = false;
+    for (Segment segment : partition.segments()) {
+      hasEarlierRows |= segment.getSavedTimeIndex().hasEarlierRows(cutoffMs);
+      hasLaterRows |= segment.getSavedTimeIndex().hasLaterRows(cutoffMs);
+    }
+    if (!hasEarlierRows || !hasLaterRows) {
+      return hasLaterRows;
+    }
+    // A report never reads retimed rows, which cancel in each segment. A cutoff can divide a pair.
+    List<DividedScan> parts = new ArrayList<>();
+    partition
+        .segments()
+        .forEach(segment -> parts.addAll(divideSections(segment, Sections::listWinnerSections)));
+    long laterCount = parts.stream().mapToLong(part -> part.laterRows().cardinality()).sum();
+    long totalCount = parts.stream().mapToLong(part -> part.scan().getRowCount()).sum();
+    boolean subtracts =
+        partition.hasCube()
+            && request.detail() != ScanRequest.Detail.EVENTS
+            && totalCount < 2 * laterCount;
+    for (DividedScan part : parts) {
+      SelectedScan.addScan(
+          part.scan(),
+          subtracts ? part.selectEarlierRows() : part.laterRows(),
+          part.scan().isRetraction() != subtracts,
+          scans);
+    }
+    return subtracts;
+  }
+
+  private List<DividedScan> divideSections(Segment segment, IntFunction<IntStream> sectionLister) {
+    List<TableScan> sections = new ArrayList<>();
+    listSections(segment.getDictionary(), sectionLister)
+        .forEach(
+            id ->
+                segment.addScan(
+                    buffers, id, advertiser, request.fromMs(), request.toMs(), sections));
+    SavedTimeIndex index = segment.getSavedTimeIndex();
+    return sections.stream()
+        .map(
+            scan ->
+                new DividedScan(
+                    scan,
+                    index.selectLaterRows(
+                        cutoffMs, scan.getFirstRow(), scan.getFirstRow() + scan.getRowCount())))
+        .toList();
+  }
+
+  private void subtractUnflushedRows(IntFunction<IntStream> sectionLister) {
+    for (MemtableView memtable : view.listMemtables()) {
+      listSections(memtable.getDictionary(), sectionLister)
+          .forEach(
+              id ->
+                  memtable.subtractEarlierRows(
+                      id, request.fromMs(), request.toMs(), cutoffMs, scans));
+    }
+  }
+
+  private IntStream listSections(Dictionary dictionary, IntFunction<IntStream> sectionLister) {
+    int advertiserCode = dictionary.findValueCode(Dimension.ADVERTISER, advertiser);
+    return advertiserCode < 0 || view.progress().retention().isPurged(advertiser)
+        ? IntStream.empty()
+        : sectionLister.apply(advertiserCode);
+  }
+
+  private List<Scan> translateScans() {
+    Function<StoreDictionary, Optional<Translation>> translations =
+        translator.prepareRequest(request);
+    scans.replaceAll(
+        scan ->
+            translations
+                .apply(scan.getDictionary())
+                .<Scan>map(translation -> new TranslatedScan(scan, translation))
+                .orElse(scan));
+    return scans;
+  }
+}
