@@ -52,6 +52,9 @@ class ServingLifecycleTest {
 
   private static final int TABLE_COUNT = TABLES_PER_DAY * ServingCluster.SEALED_DAY_COUNT;
 
+  /** Exceeds the time for which the simulator delays a task on a worker. */
+  private static final long DISK_DELAY_MS = ServingCluster.ROUND_MS / 4;
+
   private final ServingCluster cluster = new ServingCluster(1, 2, ServingCluster.SETTINGS);
 
   @BeforeEach
@@ -369,6 +372,7 @@ class ServingLifecycleTest {
         settings -> settings.with("purged_advertisers", LARGE + "," + SMALL),
         new Retention(Long.MIN_VALUE, Long.MIN_VALUE, Set.of(LARGE, SMALL)));
 
+    assertThat(cluster.sumStatuses(ServingStatus::tableBytes)).isZero();
     for (long advertiser : List.of(LARGE, SMALL)) {
       assertThat(
               cluster
@@ -376,6 +380,7 @@ class ServingLifecycleTest {
                   .get("rows"))
           .isEmpty();
     }
+    cluster.simulation.runFor(DISK_DELAY_MS);
     assertThat(cluster.listHoldersByFile().keySet()).noneMatch(path -> path.contains("advertiser"));
     cluster.simulation.runFor(30 * ServingCluster.ROUND_MS);
     cluster.waitForTables();

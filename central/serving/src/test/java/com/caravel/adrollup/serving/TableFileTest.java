@@ -8,10 +8,9 @@ import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventBuilder;
 import com.caravel.adrollup.serving.build.BuildLimits;
-import com.caravel.adrollup.serving.build.TableBuilder;
+import com.caravel.adrollup.serving.build.InputRows;
 import com.caravel.adrollup.serving.build.TableFileBuilder;
 import com.caravel.adrollup.serving.build.TableTooLargeException;
-import com.caravel.adrollup.serving.build.TableVerifier;
 import com.caravel.adrollup.serving.table.CorruptTableException;
 import com.caravel.adrollup.serving.table.TableFile;
 import com.caravel.adrollup.serving.table.TablePartition;
@@ -72,7 +71,7 @@ class TableFileTest {
   void verifierAcceptsOnlyTheTablesEvents() throws IOException {
     TableFile table = tables.buildTable(SPEC, events, TestTables.TINY_LIMITS);
     assertThat(table.readRollups(table.listSections(1L).getFirst())).hasSizeGreaterThan(3);
-    verifyTable(table, events.reversed());
+    TestTables.verifyTable(table, events.reversed());
 
     Event event = events.getFirst();
     long otherTimeMs = SPEC.fromMs() + (event.eventTimeMs() + TableSpec.CELL_MS) % DAY_MS;
@@ -85,7 +84,7 @@ class TableFileTest {
             event.toBuilder().setAdvertiser(7))) {
       List<Event> changed = new ArrayList<>(events);
       changed.set(0, change.build());
-      assertThatThrownBy(() -> verifyTable(table, changed))
+      assertThatThrownBy(() -> TestTables.verifyTable(table, changed))
           .isInstanceOf(CorruptTableException.class);
     }
   }
@@ -139,18 +138,12 @@ class TableFileTest {
   @Test
   void refusesRowsOutsideTheSpan() throws IOException {
     Event late = events.getFirst().toBuilder().setEventTimeMs(SPEC.toMs()).build();
-    try (TableBuilder builder =
+    try (TableFileBuilder builder =
         new TableFileBuilder(tables.disk, "table", SPEC, BuildLimits.DEFAULT)) {
       assertThatThrownBy(
-              () -> builder.addRows(TestEvents.toTableRows(List.of(late), SPEC.dimensions())))
+              () -> builder.addRows(InputRows.fromEvents(List.of(late), SPEC.dimensions())))
           .isInstanceOf(IllegalArgumentException.class)
           .hasMessageContaining("outside the span");
     }
-  }
-
-  private static void verifyTable(TableFile table, List<Event> expectedEvents) {
-    TableVerifier verifier = new TableVerifier(table);
-    verifier.addRows(TestEvents.toTableRows(expectedEvents, SPEC.dimensions()));
-    verifier.checkTable();
   }
 }

@@ -17,7 +17,6 @@ import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeBuckets;
 import com.caravel.adrollup.model.query.TimeGrain;
-import com.caravel.adrollup.serving.build.TableBuilder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,17 +92,6 @@ final class TestEvents {
 
   static String createText(int index) {
     return index == 2 ? "" : TEXT_PREFIXES.get(index % TEXT_PREFIXES.size()) + index / 3;
-  }
-
-  /** Returns a row for each event, in the form of {@link TableBuilder#addRows}. */
-  static PartialResult toTableRows(List<Event> events, List<Dimension> dimensions) {
-    List<KeyColumn> keys = new ArrayList<>();
-    for (Dimension dimension : dimensions) {
-      keys.add(createColumn(events, dimension.isNumeric(), event -> event.getValue(dimension)));
-    }
-    keys.add(createColumn(events, true, Event::eventTimeMs));
-    keys.add(createColumn(events, true, event -> (long) event.type().getCode()));
-    return new PartialResult(events.size(), keys, createSums(events, 1));
   }
 
   /** Returns a row for each event that {@code query} counts, with its sums times {@code sign}. */

@@ -10,7 +10,8 @@ import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeGrain;
 import com.caravel.adrollup.serving.build.BuildLimits;
-import com.caravel.adrollup.serving.build.TableBuilder;
+import com.caravel.adrollup.serving.build.Fingerprints;
+import com.caravel.adrollup.serving.build.InputRows;
 import com.caravel.adrollup.serving.build.TableFileBuilder;
 import com.caravel.adrollup.serving.build.TableVerifier;
 import com.caravel.adrollup.serving.table.TableFile;
@@ -37,20 +38,25 @@ final class TestTables implements AutoCloseable {
   TableFile buildTable(TableSpec spec, List<Event> events, BuildLimits limits) throws IOException {
     String path = "table-" + tables.size();
     List<Event> selected = selectEvents(spec, events);
-    try (TableBuilder builder = new TableFileBuilder(disk, path, spec, limits)) {
+    try (TableFileBuilder builder = new TableFileBuilder(disk, path, spec, limits)) {
       for (int start = 0; start < selected.size(); start += 700) {
         builder.addRows(
-            TestEvents.toTableRows(
+            InputRows.fromEvents(
                 selected.subList(start, Math.min(selected.size(), start + 700)),
                 spec.dimensions()));
       }
       builder.finishTable(path.getBytes(StandardCharsets.UTF_8));
     }
     tables.add(TableFile.open(disk, path));
-    TableVerifier verifier = new TableVerifier(tables.getLast());
-    verifier.addRows(TestEvents.toTableRows(selected.reversed(), spec.dimensions()));
-    verifier.checkTable();
+    verifyTable(tables.getLast(), selected.reversed());
     return tables.getLast();
+  }
+
+  static void verifyTable(TableFile table, List<Event> events) {
+    new TableVerifier(
+            table,
+            new Fingerprints().addRows(InputRows.fromEvents(events, table.getSpec().dimensions())))
+        .checkTable();
   }
 
   static List<Event> selectEvents(TableSpec spec, List<Event> events) {

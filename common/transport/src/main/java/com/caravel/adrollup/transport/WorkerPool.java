@@ -13,6 +13,13 @@ public enum WorkerPool {
 
   /** Floods of queries, and reads for which no client waits. It uses only idle cores. */
   LOW_PRIORITY_QUERY,
+  /**
+   * Building and verifying serving tables. It has normal priority, because an overload that the
+   * lack of tables causes must not delay them.
+   */
+  TABLE_BUILD,
+  /** Reading a shard's rows for the serving tables of any node. */
+  TABLE_EXPORT,
   /** Compaction, scrubbing and other work that no client waits for. */
   BACKGROUND,
   /** Work that may wait for object storage. */

@@ -28,7 +28,7 @@ public final class LongIndex {
    * Writes the index of each of {@code keys} to {@code indexes}, in batches whose cache misses
    * overlap.
    */
-  static LongIndex numberKeys(long[] keys, int[] indexes) {
+  public static LongIndex numberKeys(long[] keys, int[] indexes) {
     LongIndex index = new LongIndex();
     int[] batchIndexes = new int[Math.min(keys.length, BATCH_SIZE)];
     for (int start = 0; start < keys.length; start += BATCH_SIZE) {

@@ -9,7 +9,7 @@ import java.util.Arrays;
 final class LeafTotals {
   final Leaf leaf = new Leaf();
 
-  /** By type index and key, the total of each sum times {@link #hashSlot}. */
+  /** By type index and key, the total of each sum times {@link Fingerprints#hashSlot}. */
   final long[][] fingerprints;
 
   /** By sum and key, the total over all types. */
@@ -28,17 +28,6 @@ final class LeafTotals {
     fingerprints = new long[table.getMetadata().types().size()][Leaf.MAX_KEY_COUNT];
     totals = new long[table.getMetadata().sums().size()][Leaf.MAX_KEY_COUNT];
     cumulativeSums = new long[totals.length][Leaf.MAX_KEY_COUNT];
-  }
-
-  static long hashSlot(int typeIndex, int cell, int sum) {
-    return mixBits(((long) typeIndex << 40) | ((long) sum << 20) | cell);
-  }
-
-  /** Returns an odd hash, so that no product with it loses a bit. */
-  static long mixBits(long value) {
-    long hash = (value + 0x632BE59BD9B4E019L) * 0x9E3779B97F4A7C15L;
-    hash = (hash ^ (hash >>> 32)) * 0xD6E8FEB86659FD93L;
-    return (hash ^ (hash >>> 32)) | 1;
   }
 
   /** Reads a leaf, and returns false if its chunks contradict each other. */
@@ -61,6 +50,8 @@ final class LeafTotals {
     int keyBits = Leaf.getKeyBits(leaf.getKeyCount());
     leaf.loadEntries(chunk, block, positions);
     int entryCount = block.getRowCount();
+    int typeCode = table.getMetadata().types().get(typeIndex).getCode();
+    int firstCell = InputRows.findCell(table.getSpec().fromMs());
     for (int sum = 0; sum < totals.length; sum++) {
       if (block.isZero(Leaf.FIRST_SUM_COLUMN + sum)) {
         continue;
@@ -73,7 +64,9 @@ final class LeafTotals {
         cumulativeSums[sum][key] += values[entry];
         totals[sum][key] += values[entry];
         fingerprints[typeIndex][key] +=
-            weight * values[entry] * hashSlot(typeIndex, positions[entry] >>> keyBits, sum);
+            weight
+                * values[entry]
+                * Fingerprints.hashSlot(typeCode, firstCell + (positions[entry] >>> keyBits), sum);
       }
     }
     return positions[entryCount - 1] >>> keyBits < leaf.getEndCell(chunk);

@@ -105,9 +105,9 @@ final class LeafWriter {
 
   private void finishChunk(int typeIndex) throws IOException {
     entryCounts[typeIndex] += chunkSize;
-    long entriesOffset = writer.writeSkewedBlock(entries, chunkSize);
+    long entriesOffset = writer.writeSkewedBlock(entries, chunkSize, 0);
     long checkpointOffset =
-        entryCounts[typeIndex] >= 2L * keyCount ? writer.writeSkewedBlock(totals, keyCount) : -1;
+        entryCounts[typeIndex] >= 2L * keyCount ? writer.writeSkewedBlock(totals, keyCount, 0) : -1;
     int endCell = (lastPosition >>> keyBits) + 1;
     chunks.add(
         new long[] {typeIndex, startCell, endCell, chunkSize, entriesOffset, checkpointOffset});

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.serving.build;
 
-import com.caravel.adrollup.engine.result.SumColumn;
 import com.caravel.adrollup.serving.table.Section;
 import com.caravel.adrollup.serving.table.SumSpec;
 
@@ -18,25 +17,17 @@ final class SectionTotals {
     this.advertiser = advertiser;
   }
 
-  /**
-   * Adds a row of {@code sums}, which are the columns of {@link SumSpec#INPUT_SUMS}.
-   *
-   * @param isNonNegative whether it is known that none of the row's events has a negative amount
-   */
-  void addRow(SumColumn[] sums, int row, int typeIndex, boolean isNonNegative) {
-    long count = sums[0].getLong(row);
-    if (count <= 0 || !sums[0].fitsInLong(row)) {
-      throw new IllegalArgumentException(
-          "A row has events=%s, expected a positive long".formatted(sums[0].getBigInteger(row)));
+  /** Adds a row of {@link InputRows#sums}. */
+  void addRow(long[][] sums, int row, int typeIndex) {
+    long count = sums[0][row];
+    if (count <= 0) {
+      throw new IllegalArgumentException("A row has events=%d, expected more".formatted(count));
     }
     eventCount = Math.addExact(eventCount, count);
     rowCount++;
     nonZeroMask |= Section.getMaskBit(typeIndex, 0);
-    // A sum of several events can hide a negative one, which a retraction would expose.
-    boolean hidesEvents = count > 1 && !isNonNegative;
-    nonNegative &= !hidesEvents;
     for (int sum = 1; sum < sums.length; sum++) {
-      double amount = sums[sum].getDouble(row);
+      double amount = (double) sums[sum][row];
       magnitude += Math.abs(amount);
       totalCost += sum == SumSpec.COST_INDEX ? amount : 0;
       nonNegative &= amount >= 0;

@@ -1,9 +1,6 @@
 package com.caravel.adrollup.serving.build;
 
 import com.caravel.adrollup.engine.result.LongIndex;
-import com.caravel.adrollup.engine.result.PartialResult;
-import com.caravel.adrollup.engine.result.SumColumn;
-import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.serving.table.Axis;
@@ -17,6 +14,7 @@ import com.caravel.adrollup.serving.table.TableSpec;
 import com.caravel.adrollup.serving.table.TupleList;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.DiskFile;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,9 +26,10 @@ import java.util.stream.Stream;
 /**
  * Builds a {@link TableFile}. Rows are staged with provisional codes. When all have arrived, the
  * dictionaries are sorted, the rows are ordered by advertiser, and each section is written tile by
- * tile. The heap holds the dictionaries and one tile.
+ * tile. The heap holds the dictionaries and one tile. Methods block, and calls must not overlap.
+ * Closing it before {@link #finishTable} deletes the file.
  */
-public final class TableFileBuilder implements TableBuilder {
+public final class TableFileBuilder implements Closeable {
   private static final List<EventType> TYPES = EventType.BUILT_IN;
 
   /** The exact sums, then the coarse ones. */
@@ -67,46 +66,60 @@ public final class TableFileBuilder implements TableBuilder {
     this.spec = spec;
     this.limits = limits;
     axes = Axis.listAxes(spec.dimensions());
-    for (Axis axis : axes) {
-      interners.add(new TupleInterner(spec, axis));
-    }
+    axes.forEach(_ -> interners.add(new TupleInterner()));
     scratch = new ScratchSpace(disk, path + ".tmp", limits.maxRowBytes());
     stagedRows = new StagedRows(scratch);
   }
 
-  @Override
-  public void addRows(PartialResult rows) throws IOException {
-    List<int[]> tupleIds = interners.stream().map(interner -> interner.internRows(rows)).toList();
+  public void addRows(InputRows rows) throws IOException {
+    int[][] tupleIds = new int[axes.size()][];
+    Arrays.setAll(tupleIds, axis -> interners.get(axis).internTuples(rows.tuples().get(axis + 1)));
     checkDictionarySize();
-    InputRows input = new InputRows(spec, rows);
-    int advertiserIndex = spec.findKeyIndex(Dimension.ADVERTISER);
-    SumColumn[] sums = SumSpec.INPUT_SUMS.stream().map(rows::getSums).toArray(SumColumn[]::new);
-    int blockSize = Math.min(StagedRows.MAX_BLOCK_ROW_COUNT, rows.getRowCount());
+    int[] sections = Arrays.stream(rows.listAdvertisers()).mapToInt(this::findSection).toArray();
+    int blockSize = Math.min(StagedRows.MAX_BLOCK_ROW_COUNT, rows.rowCount());
     int firstSumColumn = FIRST_AXIS_COLUMN + axes.size();
     long[][] columns = new long[firstSumColumn + ALL_SUMS.size()][blockSize];
-    for (int start = 0; start < rows.getRowCount(); start += blockSize) {
-      int count = Math.min(blockSize, rows.getRowCount() - start);
+    int firstCell = InputRows.findCell(spec.fromMs());
+    int cellCount = spec.countCells();
+    for (int start = 0; start < rows.rowCount(); start += blockSize) {
+      int count = Math.min(blockSize, rows.rowCount() - start);
       for (int index = 0; index < count; index++) {
         int row = start + index;
-        int typeIndex = TYPES.indexOf(input.getType(row));
-        int section = findSection(rows.getLongKey(advertiserIndex, row));
-        totals.get(section).addRow(sums, row, typeIndex, rows.getProfile().nonNegative());
+        int typeIndex = rows.getTypeCodes()[row];
+        int section = sections[rows.keys()[0][row]];
+        int cell = rows.getCells()[row] - firstCell;
+        if (cell < 0 || cell >= cellCount || typeIndex >= TYPES.size()) {
+          throw new IllegalArgumentException(
+              "A row of typeCode=%d in cell=%d is outside the span or the types of %s"
+                  .formatted(typeIndex, cell, spec));
+        }
+        totals.get(section).addRow(rows.sums(), row, typeIndex);
         columns[ADVERTISER_COLUMN][index] = section;
-        columns[SLOT_COLUMN][index] = (long) typeIndex * spec.countCells() + input.getCell(row);
-        for (int axis = 0; axis < axes.size(); axis++) {
-          columns[FIRST_AXIS_COLUMN + axis][index] = tupleIds.get(axis)[row];
+        columns[SLOT_COLUMN][index] = (long) typeIndex * cellCount + cell;
+      }
+      for (int axis = 0; axis < axes.size(); axis++) {
+        for (int index = 0; index < count; index++) {
+          columns[FIRST_AXIS_COLUMN + axis][index] =
+              tupleIds[axis][rows.keys()[axis + 1][start + index]];
         }
       }
       for (int sum = 0; sum < ALL_SUMS.size(); sum++) {
+        long[] values = rows.sums()[SumSpec.INPUT_SUMS.indexOf(ALL_SUMS.get(sum).metric())];
+        boolean isCoarse = ALL_SUMS.get(sum).coarse();
         for (int index = 0; index < count; index++) {
-          columns[firstSumColumn + sum][index] = ALL_SUMS.get(sum).readValue(rows, start + index);
+          long value = values[start + index];
+          columns[firstSumColumn + sum][index] = isCoarse ? SumSpec.toCoarseValue(value) : value;
         }
       }
       stagedRows.addBlock(columns, count);
     }
   }
 
-  @Override
+  /**
+   * Completes the file and syncs its contents, but not its directory.
+   *
+   * @param attachment any bytes to keep with the table, such as the digests that it stands for
+   */
   public void finishTable(byte[] attachment) throws IOException {
     for (SectionTotals section : totals) {
       if (section.magnitude >= SumSpec.MAX_MAGNITUDE) {

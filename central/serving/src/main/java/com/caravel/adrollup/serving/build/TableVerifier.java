@@ -1,20 +1,14 @@
 package com.caravel.adrollup.serving.build;
 
-import com.caravel.adrollup.engine.result.PartialResult;
-import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.serving.table.CorruptTableException;
 import com.caravel.adrollup.serving.table.LeafIndex;
 import com.caravel.adrollup.serving.table.Rollup;
 import com.caravel.adrollup.serving.table.Section;
 import com.caravel.adrollup.serving.table.ServingTable;
-import com.caravel.adrollup.serving.table.SumSpec;
 import com.caravel.adrollup.serving.table.TableFile;
 import com.caravel.adrollup.serving.table.TableMetadata;
-import com.caravel.adrollup.serving.table.TableSpec;
 import com.caravel.adrollup.serving.table.TupleFormat;
-import com.caravel.adrollup.serving.table.TupleList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -24,14 +18,13 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * Checks that every rollup of a table has the sums of some rows, which may come in any order and
- * grouping. It compares <i>fingerprints</i>: totals, modulo 2^64, of each sum times hashes of its
- * key, time and type. Methods block, and calls must not overlap.
+ * Checks that every rollup of a table has the sums of some rows, of which it knows only the {@link
+ * Fingerprints}. Methods block, and calls must not overlap.
  */
 public final class TableVerifier {
   private final TableFile table;
   private final TableMetadata metadata;
-  private final Map<Long, Long> inputFingerprints = new HashMap<>();
+  private final Map<Long, Long> inputFingerprints;
 
   /** By axis, stored depth minus 1, and prefix depth minus 1, the hash of each code's prefix. */
   private final List<List<long[][]>> prefixHashes = new ArrayList<>();
@@ -39,41 +32,11 @@ public final class TableVerifier {
   private final LeafIndex index = new LeafIndex();
   private final LeafTotals totals;
 
-  public TableVerifier(ServingTable table) {
+  public TableVerifier(ServingTable table, Fingerprints expected) {
+    inputFingerprints = expected.getTotals();
     this.table = (TableFile) table;
     metadata = this.table.getMetadata();
     totals = new LeafTotals(this.table);
-  }
-
-  /** Adds rows in the form of {@link TableBuilder#addRows}. */
-  public void addRows(PartialResult rows) {
-    TableSpec spec = metadata.spec();
-    InputRows input = new InputRows(spec, rows);
-    long[] keyHashes = new long[rows.getRowCount()];
-    for (int axis = 0; axis < metadata.axes().size(); axis++) {
-      TupleInterner interner = new TupleInterner(spec, metadata.axes().get(axis));
-      int[] ids = interner.internRows(rows);
-      TupleList tuples = interner.getTuples();
-      long[] hashes = new long[tuples.size()];
-      for (int id = 0; id < hashes.length; id++) {
-        hashes[id] = hashTuple(axis, tuples.getBytes(), tuples.getStart(id), tuples.getEnd(id));
-      }
-      Arrays.setAll(keyHashes, row -> keyHashes[row] + hashes[ids[row]]);
-    }
-    int advertiserIndex = spec.findKeyIndex(Dimension.ADVERTISER);
-    for (int row = 0; row < keyHashes.length; row++) {
-      int typeIndex = metadata.types().indexOf(input.getType(row));
-      long total = 0;
-      for (int sum = 0; sum < SumSpec.INPUT_SUMS.size(); sum++) {
-        total +=
-            metadata.sums().get(sum).readValue(rows, row)
-                * LeafTotals.hashSlot(typeIndex, input.getCell(row), sum);
-      }
-      inputFingerprints.merge(
-          rows.getLongKey(advertiserIndex, row),
-          total * LeafTotals.mixBits(keyHashes[row]),
-          Long::sum);
-    }
   }
 
   /** Reads the whole table, and throws {@link CorruptTableException} unless it has the rows. */
@@ -132,7 +95,7 @@ public final class TableVerifier {
     for (int target = 0; target < targets.size(); target++) {
       for (int key = 0; key < keyHashes[target].length; key++) {
         fingerprints[target] +=
-            sumTypes(targets.get(target), key) * LeafTotals.mixBits(keyHashes[target][key]);
+            sumTypes(targets.get(target), key) * Fingerprints.mixBits(keyHashes[target][key]);
       }
     }
   }
@@ -221,7 +184,7 @@ public final class TableVerifier {
         (code, tuple) -> {
           for (int prefix = 0; prefix < depth; prefix++) {
             hashes[prefix][code] =
-                hashTuple(axis, tuple, 0, format.findColumn(tuple, 0, prefix + 1));
+                Fingerprints.hashTuple(axis, tuple, 0, format.findColumn(tuple, 0, prefix + 1));
           }
         });
     return hashes;
@@ -231,10 +194,5 @@ public final class TableVerifier {
     if (!condition) {
       throw new CorruptTableException(table.getPath(), description);
     }
-  }
-
-  private static long hashTuple(int axis, byte[] bytes, int start, int end) {
-    return LeafTotals.mixBits(
-        TupleInterner.HASHER.hashBytesToLong(bytes, start, end - start) + axis);
   }
 }

@@ -1,6 +1,8 @@
 package com.caravel.adrollup.serving.lifecycle;
 
+import com.caravel.adrollup.serving.lifecycle.TableTransfer.Copy;
 import com.caravel.adrollup.serving.placement.TableKey;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,10 @@ final class Assignment {
   final TableKey key;
   final DayLayout.Goal goal;
 
+  /** The peers' tables of the key, or null until they have been listed since the last attempt. */
+  @Nullable List<Copy> peerCopies;
+
+  private boolean needsWholeBudget;
   private long firstWaitingRound = Long.MAX_VALUE;
   private long nextAttemptRound;
   private int failureCount;
@@ -48,6 +54,19 @@ final class Assignment {
   void recordSuccess() {
     firstWaitingRound = Long.MAX_VALUE;
     failureCount = 0;
+  }
+
+  int getFailureCount() {
+    return failureCount;
+  }
+
+  /** Records that the table's dictionaries exceeded a share of the heap for builds. */
+  void requireWholeBudget() {
+    needsWholeBudget = true;
+  }
+
+  boolean needsWholeBudget() {
+    return needsWholeBudget;
   }
 
   /** Gives up until the goal changes. The shards answer for the table. */

@@ -1,10 +1,9 @@
 package com.caravel.adrollup.serving.lifecycle;
 
-import com.caravel.adrollup.engine.result.PartialResult;
-import com.caravel.adrollup.engine.result.PartialResultCodec;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.serving.build.BuildLimits;
-import com.caravel.adrollup.serving.build.TableBuilder;
+import com.caravel.adrollup.serving.build.Fingerprints;
+import com.caravel.adrollup.serving.build.InputCodec;
 import com.caravel.adrollup.serving.build.TableFileBuilder;
 import com.caravel.adrollup.serving.build.TableVerifier;
 import com.caravel.adrollup.serving.placement.ServingSettings;
@@ -17,26 +16,41 @@ import com.caravel.adrollup.serving.shard.SealProtocol.ExportRequest;
 import com.caravel.adrollup.serving.shard.SealProtocol.ExportResponse;
 import com.caravel.adrollup.serving.shard.SealProtocol.Selection;
 import com.caravel.adrollup.serving.table.CorruptTableException;
+import com.caravel.adrollup.serving.table.ServingTable;
+import com.caravel.adrollup.serving.table.TupleList;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.MemoryBudget;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
-import java.io.IOException;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the sealed events of one table from one replica of each shard, a page at a time, to build
- * or to verify it. Confined to the event loop.
+ * Builds one table from the rows of one replica of each shard, or verifies it against the
+ * fingerprints of another. Confined to the event loop.
  */
 final class SealReader {
-  private static final long PAGE_TIMEOUT_MS = 15_000;
+  /** A page may wait for a slow replica's other exports. */
+  private static final long PAGE_TIMEOUT_MS = 30_000;
 
-  /** A node's one build takes the inverse of this share of the heap that no budget has. */
-  private static final int REMAINDER_DIVISOR = 5;
+  /** The shards whose pages are requested at a time. */
+  private static final int STREAM_COUNT = 4;
+
+  /** A multiple of every number of replicas. */
+  private static final int ROTATION_COUNT = 6;
 
   private static final int HEAP_BYTES_PER_DICTIONARY_BYTE = 6;
 
@@ -44,9 +58,9 @@ final class SealReader {
   private static final double SUMMARY_BYTES_PER_EVENT = 3;
   private static final double PARTITION_BYTES_PER_EVENT = 10;
 
-  /** A blocking consumer of rows, as {@link TableBuilder#addRows} takes them. */
-  private interface RowSink {
-    void addRows(PartialResult rows) throws IOException;
+  /** Consumes the payload of a page, and returns when it is done. */
+  private interface PageSink {
+    CompletableFuture<?> addPage(ByteBuffer payload);
   }
 
   private record Source(String nodeName, Selection selection) {}
@@ -67,32 +81,56 @@ final class SealReader {
     goal = layout.getGoal(key.slot());
   }
 
+  /** Returns a hash that is equal for the tables which are built from the same reads. */
+  static long hashRows(TableKey key) {
+    return Hashing.wyhashFinal4()
+        .hashStream()
+        .putString(key.slot().toFamilyName())
+        .putLong(key.dayStartMs())
+        .putString(key.saved().toString())
+        .getAsLong();
+  }
+
+  /**
+   * Returns the id of a new build, which also selects its replicas: the same ones for all
+   * partitions of an advertiser, and others after each failure.
+   */
+  TableId createId(int failureCount) {
+    long buildId =
+        ROTATION_COUNT * environment.random().nextLong(Long.MAX_VALUE / 2 / ROTATION_COUNT)
+            + Math.floorMod(hashRows(key) + failureCount, ROTATION_COUNT);
+    return new TableId(key, goal.version(), buildId);
+  }
+
   /** Builds the table at {@code path}, which the caller deletes after a failure. */
-  CompletableFuture<StoredTable> buildTable(String path) {
-    TableId id = new TableId(key, goal.version(), environment.random().nextLong());
+  CompletableFuture<StoredTable> buildTable(TableId id, String path, long heapBytes) {
     List<Source> sources = selectSources(id.buildId());
-    return loop.offload(
-            WorkerPool.DISK,
-            () ->
-                new TableFileBuilder(
-                    environment.disk(), path, key.toSpec(), createLimits(key.slot())))
-        .thenCompose(
-            builder ->
-                Steps.closeAfter(
-                    loop,
-                    builder,
-                    readRows(sources, builder::addRows)
-                        .thenCompose(
-                            digests ->
-                                loop.offload(
-                                    WorkerPool.LOW_PRIORITY_QUERY,
-                                    () -> {
-                                      builder.finishTable(
-                                          Json.toBytes(
-                                              new TableManifest(
-                                                  id, digests, goal.excludedAdvertisers())));
-                                      return StoredTable.readManifest(environment.disk(), path);
-                                    }))));
+    TableFileBuilder builder =
+        new TableFileBuilder(
+            environment.disk(), path, key.toSpec(), createLimits(key.slot(), heapBytes));
+    PageSink sink =
+        payload ->
+            loop.offload(
+                WorkerPool.TABLE_BUILD,
+                () -> {
+                  builder.addRows(InputCodec.decodeRows(payload));
+                  return true;
+                });
+    return Steps.closeAfter(
+        loop,
+        builder,
+        new PageReader(sources, /* fingerprintsOnly= */ false, sink)
+            .readPages()
+            .thenCompose(
+                digests ->
+                    loop.offload(
+                        WorkerPool.TABLE_BUILD,
+                        () -> {
+                          builder.finishTable(
+                              Json.toBytes(
+                                  new TableManifest(id, digests, goal.excludedAdvertisers())));
+                          return StoredTable.readManifest(environment.disk(), path);
+                        })));
   }
 
   /**
@@ -102,35 +140,32 @@ final class SealReader {
   CompletableFuture<?> verifyTable(StoredTable table) {
     // Other replicas than the builder's, so that wrong rows of one replica do not pass.
     List<Source> sources = selectSources(table.getId().buildId() + 1);
-    return loop.offload(WorkerPool.DISK, table::openTable)
+    Fingerprints fingerprints = new Fingerprints();
+    PageSink sink =
+        payload -> {
+          fingerprints.addEncodedTotals(payload);
+          return CompletableFuture.completedFuture(true);
+        };
+    return new PageReader(sources, /* fingerprintsOnly= */ true, sink)
+        .readPages()
         .thenCompose(
-            opened ->
-                Steps.closeAfter(
-                    loop,
-                    opened::close,
-                    loop.offload(WorkerPool.LOW_PRIORITY_QUERY, () -> new TableVerifier(opened))
-                        .thenCompose(
-                            verifier ->
-                                readRows(sources, verifier::addRows)
-                                    .thenCompose(
-                                        digests ->
-                                            loop.offload(
-                                                WorkerPool.LOW_PRIORITY_QUERY,
-                                                () -> {
-                                                  TableManifest expected =
-                                                      new TableManifest(
-                                                          table.getId(),
-                                                          digests,
-                                                          goal.excludedAdvertisers());
-                                                  if (!table.getManifest().equals(expected)
-                                                      || !opened.getSpec().equals(key.toSpec())) {
-                                                    throw new CorruptTableException(
-                                                        table.getPath(),
-                                                        "Its manifest or specification differs from the shards'");
-                                                  }
-                                                  verifier.checkTable();
-                                                  return true;
-                                                })))));
+            digests ->
+                loop.offload(
+                    WorkerPool.TABLE_BUILD, () -> checkTable(table, digests, fingerprints)));
+  }
+
+  private boolean checkTable(StoredTable table, DigestMap digests, Fingerprints fingerprints) {
+    try (ServingTable opened = table.openTable()) {
+      if (!table
+              .getManifest()
+              .equals(new TableManifest(table.getId(), digests, goal.excludedAdvertisers()))
+          || !opened.getSpec().equals(key.toSpec())) {
+        throw new CorruptTableException(
+            table.getPath(), "Its manifest or specification differs from the shards'");
+      }
+      new TableVerifier(opened, fingerprints).checkTable();
+      return true;
+    }
   }
 
   /** Selects one replica of each shard, or throws if one has none with the layout's seal. */
@@ -139,108 +174,101 @@ final class SealReader {
         .map(
             seal ->
                 new Source(
-                    catalog.selectReplica(seal.getKey(), seal.getValue(), rotation),
+                    catalog.selectReplica(seal.getKey(), seal.getValue(), rotation + seal.getKey()),
                     new Selection(seal.getValue(), key.slot(), goal.excludedAdvertisers())))
         .toList();
   }
 
-  private static BuildLimits createLimits(TableSlot slot) {
-    long heapBytes = MemoryBudget.getRemainderBytes() / REMAINDER_DIVISOR;
+  private static BuildLimits createLimits(TableSlot slot, long heapBytes) {
     BuildLimits limits =
         BuildLimits.DEFAULT.withMemory(
-            Math.min(BuildLimits.DEFAULT.maxRowBytes(), heapBytes),
-            (int)
-                Math.min(
-                    BuildLimits.DEFAULT.maxDictionaryBytes(),
-                    heapBytes / HEAP_BYTES_PER_DICTIONARY_BYTE));
+            Math.min(BuildLimits.DEFAULT.maxRowBytes(), MemoryBudget.TABLE_BUILDS.getBytes()),
+            (int) Math.min(TupleList.MAX_BYTES, heapBytes / HEAP_BYTES_PER_DICTIONARY_BYTE));
     return slot.advertiser() == TableSlot.ALL_ADVERTISERS
         ? limits
         : limits.withBytesPerEvent(
             slot.isSummary() ? SUMMARY_BYTES_PER_EVENT : PARTITION_BYTES_PER_EVENT);
   }
 
-  /** Passes all rows to {@code sink}, and returns their digests by advertiser. */
-  private CompletableFuture<DigestMap> readRows(List<Source> sources, RowSink sink) {
-    return Futures.collectAll(
-            sources.stream()
-                .map(
-                    source ->
-                        Steps.callWithRetries(
-                                environment,
-                                source.nodeName(),
-                                SealProtocol.GET_DIGESTS,
-                                source.selection(),
-                                PAGE_TIMEOUT_MS)
-                            .thenApply(Message::body))
-                .toList())
-        .thenCompose(
-            digestsBySource -> {
-              CompletableFuture<?> rows = CompletableFuture.completedFuture(true);
-              for (int index = 0; index < sources.size(); index++) {
-                Source source = sources.get(index);
-                long rowCount = digestsBySource.get(index).countRows();
-                rows =
-                    rowCount == 0
-                        ? rows
-                        : rows.thenCompose(_ -> new PageStream(source, sink).readPages(rowCount));
-              }
-              return rows.thenApply(_ -> DigestMap.sumMaps(digestsBySource));
-            });
-  }
+  /** Reads several shards at a time, and passes their pages to a sink one after another. */
+  private final class PageReader {
+    private final Iterator<Source> sources;
+    private final boolean fingerprintsOnly;
+    private final PageSink sink;
+    private final List<DigestMap> digestsBySource = new ArrayList<>();
 
-  /** The pages of one shard. The next one is requested while a worker consumes the present one. */
-  private final class PageStream {
-    private final Source source;
-    private final RowSink sink;
-    private CompletableFuture<Message<ExportResponse>> nextPage;
-    private long rowCount;
+    /** Completes when the sink has consumed all pages so far, or has failed. */
+    private CompletableFuture<?> consumption = CompletableFuture.completedFuture(true);
 
-    PageStream(Source source, RowSink sink) {
-      this.source = source;
+    private @Nullable Throwable firstFailure;
+
+    PageReader(List<Source> sources, boolean fingerprintsOnly, PageSink sink) {
+      // Nodes start with different shards, so that partitions wait less for each other's reads.
+      List<Source> rotated = new ArrayList<>(sources);
+      Collections.rotate(rotated, environment.random().nextInt());
+      this.sources = rotated.iterator();
+      this.fingerprintsOnly = fingerprintsOnly;
       this.sink = sink;
-      nextPage = requestPage(Cursor.START);
     }
 
-    CompletableFuture<Void> readPages(long selectedRowCount) {
-      return Futures.repeatWhile(loop, () -> nextPage.thenCompose(this::consumePage))
-          .thenRun(
-              () -> {
-                if (key.slot().partitionCount() == 1 && rowCount != selectedRowCount) {
-                  throw new IllegalStateException(
-                      "%s sent rowCount=%d, expected %d"
-                          .formatted(source, rowCount, selectedRowCount));
-                }
+    /** Returns the digests of the rows by advertiser. It ends only when the sink is idle. */
+    CompletableFuture<DigestMap> readPages() {
+      return Futures.collectAll(Stream.generate(this::readSources).limit(STREAM_COUNT).toList())
+          .thenCompose(
+              _ ->
+                  firstFailure == null
+                      ? CompletableFuture.completedFuture(DigestMap.sumMaps(digestsBySource))
+                      : CompletableFuture.failedFuture(firstFailure));
+    }
+
+    private CompletableFuture<Boolean> readSources() {
+      return Futures.repeatWhile(
+              loop,
+              () ->
+                  sources.hasNext() && firstFailure == null
+                      ? readSource(sources.next()).thenApply(_ -> true)
+                      : CompletableFuture.completedFuture(false))
+          .handle(
+              (_, failure) -> {
+                firstFailure = firstFailure == null ? failure : firstFailure;
+                return true;
               });
     }
 
-    private CompletableFuture<Boolean> consumePage(Message<ExportResponse> page) {
+    private CompletableFuture<?> readSource(Source source) {
+      AtomicReference<@Nullable Cursor> cursor = new AtomicReference<>(Cursor.START);
+      AtomicLong missingRowCount = new AtomicLong();
+      return Futures.repeatWhile(
+          loop,
+          () ->
+              requestPage(source, Objects.requireNonNull(cursor.get()))
+                  .thenCompose(
+                      page -> {
+                        ExportResponse response = page.body();
+                        digestsBySource.add(response.digests());
+                        cursor.set(response.nextCursor());
+                        missingRowCount.addAndGet(
+                            response.digests().countRows() - response.scannedRowCount());
+                        if (cursor.get() == null && missingRowCount.get() != 0) {
+                          throw new IllegalStateException(
+                              "%s has missingRowCount=%s, expected 0"
+                                  .formatted(source, missingRowCount));
+                        }
+                        consumption = consumption.thenCompose(_ -> sink.addPage(page.payload()));
+                        return consumption.thenApply(
+                            _ -> cursor.get() != null && firstFailure == null);
+                      }));
+    }
+
+    private CompletableFuture<Message<ExportResponse>> requestPage(Source source, Cursor cursor) {
       if (!environment.settings().get(ServingSettings.ENABLED)) {
         throw new CancellationException("Serving tables were turned off");
       }
-      Cursor cursor = page.body().nextCursor();
-      if (cursor != null) {
-        nextPage = requestPage(cursor);
-      }
-      return loop.offload(
-              WorkerPool.LOW_PRIORITY_QUERY,
-              () -> {
-                PartialResult rows = PartialResultCodec.decodeResult(page.payload());
-                sink.addRows(rows);
-                return rows.getRowCount();
-              })
-          .thenApply(
-              count -> {
-                rowCount += count;
-                return cursor != null;
-              });
-    }
-
-    private CompletableFuture<Message<ExportResponse>> requestPage(Cursor cursor) {
       return Steps.callWithRetries(
           environment,
           source.nodeName(),
           SealProtocol.EXPORT,
-          new ExportRequest(source.selection(), cursor),
+          new ExportRequest(source.selection(), cursor, fingerprintsOnly),
           PAGE_TIMEOUT_MS);
     }
   }

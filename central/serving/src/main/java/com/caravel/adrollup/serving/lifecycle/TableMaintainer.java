@@ -13,7 +13,7 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,33 +25,29 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes this node's tables match the {@link LayoutCatalog}. Each holder acts alone, on what the
- * others report. For a table that it lacks, it does the first of these that applies:
- *
- * <ol>
- *   <li>If a peer has verified this node's build, it starts to use that.
- *   <li>If a peer has a verified table, it copies it.
- *   <li>If a peer has built one, it copies it, and verifies it against the shards.
- *   <li>If it is the first holder, or has waited long for that one, it builds the table.
- * </ol>
- *
- * <p>So no table is read before a node other than its builder has verified it. Confined to the
- * event loop.
+ * Makes this node's tables match the {@link LayoutCatalog}, by running {@link TableJobs}. It learns
+ * of the peers' tables in each round, and when they announce one. Confined to the event loop.
  */
 public final class TableMaintainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(TableMaintainer.class);
 
-  /** The number of tables for which one request asks a peer. */
-  private static final int BATCH_SIZE = 32;
+  /** The most tables for which one round asks the peers. */
+  private static final int MAX_LISTED_COUNT = 2_048;
 
-  /** The number of rounds after which a holder stops waiting for the first one's build. */
-  private static final int TAKEOVER_ROUND_COUNT = 30;
+  /**
+   * Each open day's tables are read from the oldest range on. Large tables start first, so that
+   * none ends long after the others.
+   */
+  private static final Comparator<Assignment> JOB_ORDER =
+      Comparator.comparingLong((Assignment assignment) -> -assignment.key.dayStartMs())
+          .thenComparing(assignment -> assignment.key.saved())
+          .thenComparingLong(assignment -> -assignment.goal.rowCount())
+          .thenComparing(assignment -> assignment.key);
 
   private final NodeEnvironment environment;
   private final LayoutCatalog catalog;
@@ -59,6 +55,9 @@ public final class TableMaintainer {
   private final TableTransfer transfer;
   private final TableScrubber scrubber;
   private final DiskGuard diskGuard;
+  private final TableJobs jobs;
+  private final BuildSlots slots;
+  private final Set<TableKey> runningKeys = new HashSet<>();
   private Map<TableKey, Assignment> assignmentsByKey = new HashMap<>();
 
   /** The tables of which other nodes are now the holders. */
@@ -68,8 +67,7 @@ public final class TableMaintainer {
   private long catalogChangeCount = -1;
   private long storeChangeCount = -1;
   private long round;
-  private boolean isWorking;
-  private long buildCount;
+  private boolean isListing;
 
   /** {@code storeBytes} supplies the size of the shard's store, on any thread. */
   public TableMaintainer(
@@ -80,9 +78,12 @@ public final class TableMaintainer {
     this.environment = environment;
     this.catalog = catalog;
     this.store = store;
-    transfer = new TableTransfer(environment, store, this::handleRejection);
+    transfer =
+        new TableTransfer(environment, store, this::handleRejection, this::handleAnnouncement);
     scrubber = new TableScrubber(environment, store);
     diskGuard = new DiskGuard(environment, store, storeBytes);
+    jobs = new TableJobs(environment, catalog, store, transfer, diskGuard);
+    slots = new BuildSlots(environment.loop());
   }
 
   /** Starts the work that is due. Call it after each update of the catalog. */
@@ -90,14 +91,14 @@ public final class TableMaintainer {
     round++;
     diskGuard.releaseSpace();
     scrubber.scrubNextTables();
-    if (!isWorking && (!listPendingAssignments().isEmpty() || !movedKeys.isEmpty())) {
-      isWorking = true;
+    if (!isListing && (!listPendingAssignments().isEmpty() || !movedKeys.isEmpty())) {
+      isListing = true;
       var _ =
-          Futures.repeatWhile(environment.loop(), this::runPass)
+          updateCopies()
               .thenCompose(_ -> deleteMovedTables())
               .whenComplete(
                   (_, failure) -> {
-                    isWorking = false;
+                    isListing = false;
                     if (failure != null) {
                       LOGGER.warn("Maintaining the serving tables failed", failure);
                     }
@@ -112,7 +113,7 @@ public final class TableMaintainer {
 
   /** Returns the number of tables that this process has built. */
   public long getBuildCount() {
-    return buildCount;
+    return jobs.getBuildCount();
   }
 
   /** Returns how often this process has lacked the disk space for a table. */
@@ -133,9 +134,7 @@ public final class TableMaintainer {
         || (!purged.isEmpty() && manifest.digests().streamKeys().anyMatch(purged::contains));
   }
 
-  /**
-   * Returns the assignments without a verified table: the newest day first, and its small tables.
-   */
+  /** Returns the assignments without a verified table, in {@link #JOB_ORDER}. */
   private List<Assignment> listPendingAssignments() {
     if (catalogChangeCount == catalog.getChangeCount()
         && storeChangeCount == store.getChangeCount()) {
@@ -145,13 +144,7 @@ public final class TableMaintainer {
       assignTables();
     }
     pendingAssignments =
-        assignmentsByKey.values().stream()
-            .filter(this::isPending)
-            .sorted(
-                Comparator.comparingLong((Assignment assignment) -> -assignment.key.dayStartMs())
-                    .thenComparingLong(assignment -> assignment.goal.rowCount())
-                    .thenComparing(assignment -> assignment.key))
-            .toList();
+        assignmentsByKey.values().stream().filter(this::isPending).sorted(JOB_ORDER).toList();
     catalogChangeCount = catalog.getChangeCount();
     storeChangeCount = store.getChangeCount();
     return pendingAssignments;
@@ -208,87 +201,69 @@ public final class TableMaintainer {
                         && !other.isMetBy(store.findVerified(other.key)));
   }
 
-  /** Tries each pending assignment once, and returns whether any advanced. */
-  private CompletableFuture<Boolean> runPass() {
-    Iterator<List<Assignment>> batches =
+  /** Asks the peers for their copies of the pending tables, and starts the jobs that follow. */
+  private CompletableFuture<?> updateCopies() {
+    List<Assignment> due =
         listPendingAssignments().stream()
-            .filter(assignment -> assignment.isDue(round))
-            .gather(Gatherers.windowFixed(BATCH_SIZE))
-            .iterator();
-    long initialChangeCount = store.getChangeCount();
-    return Futures.repeatWhile(
-            environment.loop(),
-            () ->
-                batches.hasNext() && isEnabled()
-                    ? runBatch(batches.next()).thenApply(_ -> true)
-                    : CompletableFuture.completedFuture(false))
-        .thenApply(_ -> store.getChangeCount() != initialChangeCount && isEnabled());
-  }
-
-  private CompletableFuture<?> runBatch(List<Assignment> batch) {
+            .filter(assignment -> assignment.isDue(round) && !runningKeys.contains(assignment.key))
+            .limit(MAX_LISTED_COUNT)
+            .toList();
     return listCopies(
-            batch.stream().map(assignment -> assignment.key).toList(),
+            due.stream().map(assignment -> assignment.key).toList(),
             catalog.getPlacement()::listCopySources)
-        .thenCompose(
+        .thenAccept(
             copiesByKey -> {
-              Iterator<Assignment> remaining = batch.iterator();
-              return Futures.repeatWhile(
-                  environment.loop(),
-                  () -> {
-                    Assignment assignment = remaining.next();
-                    return Futures.invokeSafely(
-                            () ->
-                                advanceAssignment(
-                                    assignment,
-                                    copiesByKey.getOrDefault(assignment.key, List.of())))
-                        .handle(
-                            (_, failure) -> {
-                              recordOutcome(assignment, failure);
-                              return remaining.hasNext();
-                            });
-                  });
+              for (Assignment assignment : due) {
+                if (!runningKeys.contains(assignment.key)) {
+                  assignment.peerCopies = copiesByKey.getOrDefault(assignment.key, List.of());
+                }
+              }
+              startJobs();
             });
   }
 
-  private CompletableFuture<Boolean> advanceAssignment(
-      Assignment assignment, List<Copy> allCopies) {
-    DayLayout layout = catalog.findLayout(assignment.key);
-    if (layout == null || !isEnabled() || !isCurrent(assignment)) {
-      return CompletableFuture.completedFuture(false);
+  private void handleAnnouncement(Copy copy) {
+    Assignment assignment = assignmentsByKey.get(copy.id().key());
+    if (assignment != null && assignment.goal.version() == copy.id().version()) {
+      assignment.peerCopies = List.of(copy);
+      startJobs();
     }
-    List<Copy> copies =
-        allCopies.stream()
-            .filter(copy -> copy.id().version() == assignment.goal.version())
-            .toList();
-    StoredTable built = store.findUnverified(assignment.key);
-    if (built != null
-        && copies.stream().anyMatch(copy -> copy.verified() && copy.id().equals(built.getId()))) {
-      return store.addVerified(built).thenApply(_ -> true);
+  }
+
+  /** A job that does not fit holds back the later ones of its lane, which would starve it. */
+  private void startJobs() {
+    Set<Boolean> fullLanes = new HashSet<>();
+    for (Assignment assignment : isEnabled() ? listPendingAssignments() : List.<Assignment>of()) {
+      DayLayout layout = catalog.findLayout(assignment.key);
+      if (layout == null
+          || assignment.peerCopies == null
+          || !assignment.isDue(round)
+          || fullLanes.contains(layout.isNewest())
+          || runningKeys.contains(assignment.key)) {
+        continue;
+      }
+      TableJobs.Job job = jobs.planJob(assignment, layout, assignment.peerCopies, round);
+      boolean isNewest = layout.isNewest();
+      long heapBytes = slots.estimateHeapBytes(assignment);
+      if (job == null) {
+        assignment.peerCopies = null;
+      } else if (slots.tryAcquire(isNewest, heapBytes)) {
+        assignment.peerCopies = null;
+        runningKeys.add(assignment.key);
+        var _ =
+            Futures.invokeSafely(() -> job.run(heapBytes))
+                .whenCompleteAsync(
+                    (_, failure) -> {
+                      slots.release(isNewest, heapBytes);
+                      runningKeys.remove(assignment.key);
+                      recordOutcome(assignment, failure);
+                      startJobs();
+                    },
+                    environment.loop());
+      } else {
+        fullLanes.add(isNewest);
+      }
     }
-    Optional<Copy> source = copies.stream().max(Comparator.comparing(Copy::verified));
-    if (source.isPresent()) {
-      return writeTable(assignment, path -> copyTable(source.get(), layout, path));
-    }
-    boolean isBuilder =
-        catalog
-            .getPlacement()
-            .listHolders(assignment.key.slot())
-            .getFirst()
-            .equals(environment.nodeName());
-    if (assignment.isMetBy(built)
-        || !(isBuilder || assignment.recordWait(round) >= TAKEOVER_ROUND_COUNT)) {
-      return CompletableFuture.completedFuture(false);
-    }
-    return writeTable(
-        assignment,
-        path ->
-            new SealReader(environment, catalog, layout, assignment.key)
-                .buildTable(path)
-                .thenAccept(
-                    table -> {
-                      buildCount++;
-                      store.addUnverified(table);
-                    }));
   }
 
   private boolean isCurrent(Assignment assignment) {
@@ -298,55 +273,21 @@ public final class TableMaintainer {
     return assignment.equals(assignmentsByKey.get(assignment.key));
   }
 
-  private CompletableFuture<?> copyTable(Copy source, DayLayout layout, String path) {
-    return transfer
-        .fetchTable(source, path)
-        .thenCompose(
-            table ->
-                source.verified()
-                    ? CompletableFuture.completedFuture(table)
-                    : new SealReader(environment, catalog, layout, source.id().key())
-                        .verifyTable(table)
-                        .thenApply(_ -> table))
-        .whenComplete(
-            (_, failure) -> {
-              if (failure != null
-                  && Futures.unwrap(failure) instanceof CorruptTableException corruption) {
-                transfer.rejectCopy(source, corruption);
-              }
-            })
-        .thenCompose(store::addVerified);
-  }
-
-  /**
-   * Runs {@code writer} on a new path if the disk has space, and deletes the file after a failure.
-   */
-  private CompletableFuture<Boolean> writeTable(
-      Assignment assignment, Function<String, CompletableFuture<?>> writer) {
-    String path = store.createTemporaryPath();
-    return diskGuard
-        .prepareWrite(assignment.goal.rowCount())
-        .thenCompose(_ -> writer.apply(path))
-        .whenComplete(
-            (_, failure) -> {
-              if (failure != null) {
-                var _ = store.deleteFile(path);
-              } else {
-                // A change of the settings or the layout during the write has missed this table.
-                store.listTables(assignment.key).stream()
-                    .filter(table -> isForbidden(table.getManifest()))
-                    .forEach(store::deleteTable);
-                catalogChangeCount = isCurrent(assignment) ? catalogChangeCount : -1;
-              }
-            })
-        .thenApply(_ -> true);
-  }
-
   private void recordOutcome(Assignment assignment, @Nullable Throwable failure) {
     if (failure == null) {
+      // A change of the settings or the layout during the job has missed this table.
+      store.listTables(assignment.key).stream()
+          .filter(table -> isForbidden(table.getManifest()))
+          .forEach(store::deleteTable);
+      catalogChangeCount = isCurrent(assignment) ? catalogChangeCount : -1;
       if (!isPending(assignment)) {
         assignment.recordSuccess();
       }
+      transfer.announceTables(
+          assignment.key, catalog.getPlacement().listHolders(assignment.key.slot()));
+    } else if (Futures.unwrap(failure) instanceof TableTooLargeException
+        && !assignment.needsWholeBudget()) {
+      assignment.requireWholeBudget();
     } else if (Futures.unwrap(failure) instanceof TableTooLargeException cause) {
       LOGGER.warn("The shards will answer for {}: {}", assignment.key, cause.getMessage());
       assignment.abandon();
@@ -375,7 +316,7 @@ public final class TableMaintainer {
 
   /** Deletes the moved tables of which every new holder has a verified copy. */
   private CompletableFuture<?> deleteMovedTables() {
-    List<TableKey> keys = movedKeys.stream().limit(BATCH_SIZE * BATCH_SIZE).toList();
+    List<TableKey> keys = movedKeys.stream().limit(MAX_LISTED_COUNT).toList();
     TablePlacement placement = catalog.getPlacement();
     return listCopies(keys, placement::listHolders)
         .thenAccept(

@@ -15,9 +15,12 @@ import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.UnreadableFileException;
 import com.caravel.adrollup.transport.WorkerPool;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.io.EOFException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -42,8 +45,16 @@ final class TableTransfer {
   private static final Endpoint<TableId, Empty> REJECT =
       new Endpoint<>("serving.reject_table", TableId.class, Empty.class, Access.CENTRAL);
 
-  /** A table on {@code nodeName}. */
-  record Copy(String nodeName, TableId id, long sizeBytes, boolean verified) {}
+  private static final Endpoint<ListResponse, Empty> ANNOUNCE =
+      new Endpoint<>("serving.announce_tables", ListResponse.class, Empty.class, Access.CENTRAL);
+
+  /** A table on {@code nodeName}. Its size is 0 while it is being built. */
+  record Copy(String nodeName, TableId id, long sizeBytes, boolean verified) {
+    @JsonIgnore
+    boolean isComplete() {
+      return sizeBytes > 0;
+    }
+  }
 
   record ListRequest(List<TableKey> keys) {}
 
@@ -53,12 +64,17 @@ final class TableTransfer {
 
   private final NodeEnvironment environment;
   private final TableStore store;
+  private final Map<TableKey, TableId> runningBuilds = new HashMap<>();
 
   /**
-   * Passes each local table that a peer has found corrupt or wrong to {@code rejectionListener}.
+   * Passes each local table that a peer has found corrupt or wrong to {@code rejectionListener},
+   * and each new table of a peer to {@code announcementListener}.
    */
   TableTransfer(
-      NodeEnvironment environment, TableStore store, Consumer<StoredTable> rejectionListener) {
+      NodeEnvironment environment,
+      TableStore store,
+      Consumer<StoredTable> rejectionListener,
+      Consumer<Copy> announcementListener) {
     this.environment = environment;
     this.store = store;
     environment
@@ -76,6 +92,36 @@ final class TableTransfer {
               rejectionListener.accept(getTable(request.body()));
               return CompletableFuture.completedFuture(Empty.MESSAGE);
             });
+    environment
+        .rpc()
+        .register(
+            ANNOUNCE,
+            (_, request) -> {
+              request.body().copies().forEach(announcementListener);
+              return CompletableFuture.completedFuture(Empty.MESSAGE);
+            });
+  }
+
+  /** Lists a build among the copies, so that the other holders wait for it. */
+  void addRunningBuild(TableId id) {
+    runningBuilds.put(id.key(), id);
+  }
+
+  void removeRunningBuild(TableId id) {
+    runningBuilds.remove(id.key());
+  }
+
+  /**
+   * Tells the other {@code holders} of the local tables of key, so that they need not wait for a
+   * round.
+   */
+  void announceTables(TableKey key, List<String> holders) {
+    Message<ListResponse> copies = Message.of(listLocalCopies(new ListRequest(List.of(key))));
+    for (String holder : holders) {
+      if (!holder.equals(environment.nodeName())) {
+        var _ = environment.rpc().call(holder, Lane.BACKLOG, ANNOUNCE, copies, LIST_TIMEOUT_MS);
+      }
+    }
   }
 
   /** Asks each node for its keys' tables, with one request. A node that fails has none. */
@@ -115,7 +161,7 @@ final class TableTransfer {
         .thenCompose(
             _ ->
                 loop.offload(
-                    WorkerPool.LOW_PRIORITY_QUERY,
+                    WorkerPool.TABLE_BUILD,
                     () -> {
                       StoredTable table = StoredTable.readManifest(environment.disk(), path);
                       if (!table.getId().equals(source.id())) {
@@ -169,19 +215,18 @@ final class TableTransfer {
   }
 
   private ListResponse listLocalCopies(ListRequest request) {
-    return new ListResponse(
-        request.keys().stream()
-            .flatMap(
-                key ->
-                    store.listTables(key).stream()
-                        .map(
-                            table ->
-                                new Copy(
-                                    environment.nodeName(),
-                                    table.getId(),
-                                    table.getSizeBytes(),
-                                    table.equals(store.findVerified(key)))))
-            .toList());
+    List<Copy> copies = new ArrayList<>();
+    for (TableKey key : request.keys()) {
+      for (StoredTable table : store.listTables(key)) {
+        boolean isVerified = table.equals(store.findVerified(key));
+        copies.add(
+            new Copy(environment.nodeName(), table.getId(), table.getSizeBytes(), isVerified));
+      }
+      if (runningBuilds.containsKey(key)) {
+        copies.add(new Copy(environment.nodeName(), runningBuilds.get(key), 0, false));
+      }
+    }
+    return new ListResponse(copies);
   }
 
   private CompletableFuture<Message<Empty>> readBlock(ReadRequest request) {

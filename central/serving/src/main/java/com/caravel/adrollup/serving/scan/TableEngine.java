@@ -32,9 +32,9 @@ public final class TableEngine implements TableScanner {
   private final HashWindows windows;
   private final ObjectPool<LeafScanner> scanners = new ObjectPool<>(LeafScanner::new);
 
-  /** Creates an engine whose caches may take half as much as the node's query passes. */
+  /** Creates an engine whose caches take the node's budget for them. */
   public TableEngine(Resources resources, int parallelism) {
-    this(resources, parallelism, MemoryBudget.QUERY_PASSES.getBytes() / 2);
+    this(resources, parallelism, MemoryBudget.TABLE_CACHES.getBytes());
   }
 
   /**

@@ -1,101 +1,125 @@
 package com.caravel.adrollup.serving.shard;
 
-import com.caravel.adrollup.engine.result.PartialResult;
-import com.caravel.adrollup.engine.result.PartialResultCodec;
-import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.serving.build.Fingerprints;
+import com.caravel.adrollup.serving.build.InputCodec;
+import com.caravel.adrollup.serving.build.InputRows;
 import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.serving.shard.SealProtocol.Cursor;
 import com.caravel.adrollup.serving.shard.SealProtocol.ExportRequest;
 import com.caravel.adrollup.serving.shard.SealProtocol.ExportResponse;
 import com.caravel.adrollup.serving.shard.SealProtocol.Selection;
+import com.caravel.adrollup.serving.table.Axis;
+import com.caravel.adrollup.serving.table.TablePartition;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
-import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.store.ScanSource;
+import com.caravel.adrollup.transport.MemoryBudget;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the events of this replica's seals to the nodes that build or verify tables. */
+/**
+ * Sends the events of this replica's seals to the nodes that build tables, and their fingerprints
+ * to those that verify them. The partitions of an advertiser share one read of its rows.
+ */
 public final class SealExporter {
-  private static final int PAGE_ROW_COUNT = 1 << 15;
+  private static final int MIN_CHUNK_ROW_COUNT = 1 << 14;
+  private static final int MAX_CHUNK_ROW_COUNT = 1 << 19;
 
-  /**
-   * A partition's page keeps few of the rows that it reads, so it reads up to this many times more.
-   */
-  private static final int MAX_SCAN_FACTOR = 16;
-
-  /** A page with long values is read again with fewer rows. */
-  private static final long MAX_PAGE_BYTES = 8 << 20;
+  /** With fewer rows in a chunk, too few have equal keys to repay summing them. */
+  private static final int MIN_SUMMED_ROW_COUNT = 1 << 17;
 
   private final NodeEnvironment environment;
   private final SealIndex index;
+  private final PageCache cache;
+  private final int maxChunkRowCount;
 
   public SealExporter(NodeEnvironment environment, SealIndex index) {
     this.environment = environment;
     this.index = index;
+    cache = new PageCache(environment);
+    maxChunkRowCount =
+        Math.clamp(
+            MemoryBudget.TABLE_EXPORTS.getBytes()
+                / environment.loop().getParallelism(WorkerPool.TABLE_EXPORT)
+                / RowChunk.BYTES_PER_ROW,
+            MIN_CHUNK_ROW_COUNT,
+            MAX_CHUNK_ROW_COUNT);
   }
 
   public void registerEndpoints() {
-    environment
-        .rpc()
-        .register(SealProtocol.GET_DIGESTS, (_, request) -> getDigests(request.body()));
-    environment.rpc().register(SealProtocol.EXPORT, (_, request) -> exportRows(request.body()));
+    environment.rpc().register(SealProtocol.EXPORT, (_, request) -> exportPage(request.body()));
+    // Cached pages may have the rows of an advertiser that the new topology purges.
+    environment.topologyStore().addListener(_ -> cache.clearPages());
   }
 
-  private CompletableFuture<Message<DigestMap>> getDigests(Selection selection) {
-    DigestMap digests = index.getAdvertisers(selection.seal());
-    return environment
-        .loop()
-        .offload(
-            WorkerPool.LOW_PRIORITY_QUERY,
-            () -> Message.of(digests.filterKeys(selection::containsAdvertiser)));
+  private CompletableFuture<Message<ExportResponse>> exportPage(ExportRequest request) {
+    Selection selection = request.selection();
+    TablePartition partition = selection.slot().toPartition();
+    if (partition.count() == 1) {
+      return readPages(request)
+          .thenApply(pages -> new Message<>(pages.response(), pages.payloads().getFirst()));
+    }
+    Object key =
+        List.of(
+            selection.seal(),
+            selection.slot().advertiser(),
+            selection.slot().listDimensions(),
+            partition.count(),
+            request.cursor(),
+            request.fingerprintsOnly());
+    return cache.fetchPage(key, partition.index(), () -> readPages(request));
   }
 
-  private CompletableFuture<Message<ExportResponse>> exportRows(ExportRequest request) {
-    DigestMap digests = index.getAdvertisers(request.selection().seal());
-    return index.readSnapshot(
-        StoreSnapshot.Reader.INTERACTIVE,
-        snapshot -> {
-          SealIndex.checkSeal(snapshot, request.selection().seal());
-          long[] advertisers =
-              digests
-                  .streamKeys()
-                  .filter(
-                      id ->
-                          id >= request.cursor().advertiser()
-                              && request.selection().containsAdvertiser(id))
-                  .toArray();
-          if (Arrays.stream(advertisers).anyMatch(snapshot.getRetention()::isPurged)) {
-            throw ServiceException.unavailable(
-                "seal_unavailable",
-                "An advertiser of %s has been purged".formatted(request.selection()),
-                1_000);
-          }
-          for (int maxRowCount = PAGE_ROW_COUNT; ; maxRowCount /= 2) {
-            RowPage page =
-                new RowPage(
-                    request.selection().slot(),
-                    maxRowCount,
-                    maxRowCount
-                        * Math.min(MAX_SCAN_FACTOR, request.selection().slot().partitionCount()));
-            Cursor nextCursor = fillPage(page, snapshot, request, advertisers);
-            PartialResult rows = page.buildRows();
-            if (rows.estimateByteSize() <= MAX_PAGE_BYTES) {
-              return new Message<>(
-                  new ExportResponse(nextCursor), PartialResultCodec.encodeResult(rows));
-            }
-          }
-        });
+  private CompletableFuture<PageCache.Pages> readPages(ExportRequest request) {
+    DigestMap sealDigests = index.getAdvertisers(request.selection().seal());
+    return index.readRows(
+        request.selection().seal(),
+        source ->
+            encodePages(
+                request, source, sealDigests.filterKeys(request.selection()::containsAdvertiser)));
   }
 
-  /** Returns the position of the first row that {@code page} did not read, or null. */
-  private static @Nullable Cursor fillPage(
-      RowPage page, StoreSnapshot snapshot, ExportRequest request, long[] advertisers) {
+  private PageCache.Pages encodePages(ExportRequest request, ScanSource source, DigestMap digests) {
+    DigestMap remaining = digests.filterKeys(id -> id >= request.cursor().advertiser());
+    List<Axis> keyAxes = InputRows.listKeyAxes(request.selection().slot().listDimensions());
+    RowChunk chunk =
+        new RowChunk(
+            keyAxes,
+            Math.clamp(remaining.countRows() - request.cursor().rowOffset(), 1, maxChunkRowCount));
+    Cursor nextCursor = fillChunk(chunk, source, request, remaining.streamKeys().toArray());
+    InputRows rows = chunk.toRows();
+    boolean sumsRows =
+        rows.rowCount() >= MIN_SUMMED_ROW_COUNT && request.selection().slot().isSummary();
+    TablePartition partition = request.selection().slot().toPartition();
+    List<ByteBuffer> payloads = new ArrayList<>();
+    rows.splitRows(
+        keyAxes,
+        partition.dimension(),
+        partition.count(),
+        page ->
+            payloads.add(
+                request.fingerprintsOnly()
+                    ? new Fingerprints().addRows(page).encodeTotals()
+                    : InputCodec.encodeRows(sumsRows ? page.sumRows() : page)));
+    return new PageCache.Pages(
+        payloads,
+        new ExportResponse(
+            nextCursor,
+            rows.rowCount(),
+            request.cursor().equals(Cursor.START) ? digests : DigestMap.EMPTY));
+  }
+
+  /** Returns the position of the first row that {@code chunk} did not read, or null. */
+  private static @Nullable Cursor fillChunk(
+      RowChunk chunk, ScanSource source, ExportRequest request, long[] advertisers) {
     long dayStartMs = request.selection().seal().dayStartMs();
     Set<Dimension> dimensions = Set.copyOf(request.selection().slot().listDimensions());
     for (long advertiser : advertisers) {
@@ -103,19 +127,16 @@ public final class SealExporter {
           advertiser == request.cursor().advertiser() ? request.cursor().rowOffset() : 0;
       long scanOffset = 0;
       for (Scan scan :
-          snapshot
-              .getSealedRows()
-              .selectSealedRows()
-              .planScans(
-                  new ScanRequest(
-                      advertiser,
-                      dayStartMs,
-                      dayStartMs + TableKey.DAY_MS,
-                      dimensions,
-                      ScanRequest.SINGLE_BUCKET,
-                      /* rawOnly= */ true))) {
+          source.planScans(
+              new ScanRequest(
+                  advertiser,
+                  dayStartMs,
+                  dayStartMs + TableKey.DAY_MS,
+                  dimensions,
+                  ScanRequest.SINGLE_BUCKET,
+                  /* rawOnly= */ true))) {
         int endRow =
-            page.addRows(scan, Math.clamp(startOffset - scanOffset, 0, scan.getRowCount()));
+            chunk.addRows(scan, Math.clamp(startOffset - scanOffset, 0, scan.getRowCount()));
         if (endRow < scan.getRowCount()) {
           return new Cursor(advertiser, scanOffset + endRow);
         }

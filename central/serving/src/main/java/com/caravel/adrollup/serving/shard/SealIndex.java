@@ -160,10 +160,9 @@ public final class SealIndex {
   }
 
   /**
-   * Applies {@code reader} to the rows of {@code seal}, on a thread of low priority. They have no
-   * retractions. A request for one advertiser's raw rows of the day gets the same scans in each
-   * call. It fails with {@code seal_unavailable} if the replica lacks the seal, or has purged that
-   * advertiser.
+   * Applies {@code reader} to the rows of {@code seal}, on a worker. They have no retractions. A
+   * request for one advertiser's raw rows of the day gets the same scans in each call. It fails
+   * with {@code seal_unavailable} if the replica lacks the seal, or has purged that advertiser.
    */
   <T> CompletableFuture<T> readRows(Seal seal, Function<ScanSource, T> reader) {
     return readSnapshot(
@@ -193,7 +192,7 @@ public final class SealIndex {
     }
   }
 
-  /** Applies {@code reader} to a snapshot, on a thread of low priority. */
+  /** Applies {@code reader} to a snapshot, on a worker. */
   <T> CompletableFuture<T> readSnapshot(
       StoreSnapshot.Reader readerKind, Function<StoreSnapshot, T> reader) {
     return Futures.invokeSafely(() -> snapshotSupplier.get().retainFor(readerKind))
@@ -201,7 +200,7 @@ public final class SealIndex {
             snapshot ->
                 environment
                     .loop()
-                    .offload(WorkerPool.LOW_PRIORITY_QUERY, () -> reader.apply(snapshot))
+                    .offload(WorkerPool.TABLE_EXPORT, () -> reader.apply(snapshot))
                     .whenComplete((_, _) -> snapshot.close()));
   }
 

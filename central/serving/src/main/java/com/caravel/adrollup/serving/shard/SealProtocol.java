@@ -1,6 +1,5 @@
 package com.caravel.adrollup.serving.shard;
 
-import com.caravel.adrollup.serving.build.TableBuilder;
 import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.SavedRange;
@@ -15,10 +14,10 @@ public final class SealProtocol {
       new Endpoint<>("serving.list_seals", ListRequest.class, SealList.class, Access.CENTRAL);
   public static final Endpoint<Seal, SealSummary> SUMMARIZE =
       new Endpoint<>("serving.summarize_seal", Seal.class, SealSummary.class, Access.CENTRAL);
-  public static final Endpoint<Selection, DigestMap> GET_DIGESTS =
-      new Endpoint<>("serving.get_digests", Selection.class, DigestMap.class, Access.CENTRAL);
 
-  /** The response's payload is the rows, as {@link TableBuilder#addRows} takes them. */
+  /**
+   * The response's payload is a page of rows, by {@link InputCodec}, or their {@link Fingerprints}.
+   */
   public static final Endpoint<ExportRequest, ExportResponse> EXPORT =
       new Endpoint<>(
           "serving.export_rows", ExportRequest.class, ExportResponse.class, Access.CENTRAL);
@@ -72,8 +71,15 @@ public final class SealProtocol {
     public static final Cursor START = new Cursor(0, 0);
   }
 
-  public record ExportRequest(Selection selection, Cursor cursor) {}
+  public record ExportRequest(Selection selection, Cursor cursor, boolean fingerprintsOnly) {}
 
-  /** The {@code nextCursor} is null after the last page. */
-  public record ExportResponse(@Nullable Cursor nextCursor) {}
+  /**
+   * Describes a page.
+   *
+   * @param nextCursor null after the last page
+   * @param scannedRowCount the events that were read for it, in all partitions
+   * @param digests only in the first page, those of all selected advertisers
+   */
+  public record ExportResponse(
+      @Nullable Cursor nextCursor, int scannedRowCount, DigestMap digests) {}
 }

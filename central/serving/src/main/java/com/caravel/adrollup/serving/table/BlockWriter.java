@@ -53,11 +53,14 @@ public final class BlockWriter {
   }
 
   /**
-   * Works like {@link #writeBlock}, but makes a few large values exceptions, so that the others
-   * need fewer bits. Such columns can only be read in ranges.
+   * Works like {@link #writeBlock}, but makes a few large values of the columns from {@code
+   * firstSkewedColumn} exceptions, so that the others need fewer bits. Such columns can only be
+   * read in ranges.
    */
-  public long writeSkewedBlock(long[][] columns, int rowCount) throws IOException {
-    encodeColumns(columns, rowCount, rowCount >= MIN_PATCHED_ROW_COUNT);
+  public long writeSkewedBlock(long[][] columns, int rowCount, int firstSkewedColumn)
+      throws IOException {
+    encodeColumns(
+        columns, rowCount, rowCount >= MIN_PATCHED_ROW_COUNT ? firstSkewedColumn : columns.length);
     return finishBlock();
   }
 
@@ -75,7 +78,7 @@ public final class BlockWriter {
   /** Also appends {@code tailLength} bytes of {@code tail} to the block. */
   public long writeBlock(long[][] columns, int rowCount, byte[] tail, int tailLength)
       throws IOException {
-    encodeColumns(columns, rowCount, false);
+    encodeColumns(columns, rowCount, columns.length);
     data.writeBytes(tail, tailLength);
     return finishBlock();
   }
@@ -94,11 +97,12 @@ public final class BlockWriter {
     return Checksums.computeChecksum(bytes, Integer.BYTES, length - Integer.BYTES) ^ (int) offset;
   }
 
-  private void encodeColumns(long[][] columns, int rowCount, boolean allowsExceptions) {
+  private void encodeColumns(long[][] columns, int rowCount, int firstSkewedColumn) {
     block.writeLong(0);
     writeVarint(rowCount);
     writeVarint(columns.length);
-    for (long[] values : columns) {
+    for (int column = 0; column < columns.length; column++) {
+      long[] values = columns[column];
       long minimum = rowCount == 0 ? 0 : values[0];
       long maximum = minimum;
       for (int row = 1; row < rowCount; row++) {
@@ -107,7 +111,7 @@ public final class BlockWriter {
       }
       int fullWidth = BitPacking.getBitWidth(maximum - minimum);
       int width =
-          allowsExceptions && fullWidth > 0
+          column >= firstSkewedColumn && fullWidth > 0
               ? chooseWidth(values, rowCount, minimum, fullWidth)
               : fullWidth;
       writeVarint(width);

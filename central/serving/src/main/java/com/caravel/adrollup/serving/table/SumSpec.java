@@ -41,6 +41,11 @@ public record SumSpec(Metric metric, boolean coarse) {
     return quotient + ((low >>> (COARSE_SHIFT - 1)) & 1);
   }
 
+  /** Returns what an amount adds to its coarse column. */
+  public static long toCoarseValue(long amount) {
+    return (amount >> COARSE_SHIFT) + ((amount >>> (COARSE_SHIFT - 1)) & 1);
+  }
+
   /** Returns the exact sums, given both columns of an amount. Takes ownership of {@code values}. */
   public static SumColumn combineColumns(long[] values, long[] coarseValues) {
     SumColumn sums = new SumColumn(values);

@@ -19,6 +19,15 @@ public final class TupleList {
   private int[] offsets = new int[16];
   private int size;
 
+  /** Returns the tuples [offsets[i], offsets[i + 1]) of {@code source}, where offsets[0] is 0. */
+  public static TupleList copyTuples(byte[] source, int[] offsets) {
+    TupleList list = new TupleList();
+    list.size = offsets.length - 1;
+    list.offsets = Arrays.copyOf(offsets, offsets.length + 1);
+    list.bytes.writeBytes(source, offsets[list.size]);
+    return list;
+  }
+
   /** Returns the order of the byte ranges [starts[i], ends[i]), none a prefix of another. */
   public static int[] sortRanges(byte[] source, int[] starts, int[] ends) {
     int maxLength = 0;

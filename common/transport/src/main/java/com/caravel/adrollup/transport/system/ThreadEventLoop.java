@@ -92,7 +92,9 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
       case ARCHIVE -> Math.max(MIN_ARCHIVE_THREAD_COUNT, 2 * coreCount);
       case FOLD -> Math.max(2, coreCount);
       case QUERY, BULK_QUERY, LOW_PRIORITY_QUERY -> coreCount;
-      case BACKGROUND -> Math.max(2, coreCount / 4);
+      // Half of these are for the newest rows of open days.
+      case TABLE_BUILD -> 2 * Math.max(1, coreCount / 2);
+      case BACKGROUND, TABLE_EXPORT -> Math.max(2, coreCount / 4);
     };
   }
 

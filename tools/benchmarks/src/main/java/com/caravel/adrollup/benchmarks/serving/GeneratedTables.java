@@ -1,17 +1,11 @@
 package com.caravel.adrollup.benchmarks.serving;
 
-import com.caravel.adrollup.engine.result.KeyColumn;
-import com.caravel.adrollup.engine.result.LongColumn;
-import com.caravel.adrollup.engine.result.PartialResult;
-import com.caravel.adrollup.engine.result.SumColumn;
-import com.caravel.adrollup.engine.result.TextColumn;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
-import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.serving.build.BuildLimits;
-import com.caravel.adrollup.serving.build.TableBuilder;
+import com.caravel.adrollup.serving.build.InputRows;
 import com.caravel.adrollup.serving.build.TableFileBuilder;
 import com.caravel.adrollup.serving.scan.TableRead;
 import com.caravel.adrollup.serving.table.TableFile;
@@ -24,17 +18,13 @@ import com.caravel.adrollup.workload.Catalog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -101,7 +91,7 @@ final class GeneratedTables implements AutoCloseable {
     TableSpec spec =
         new TableSpec(
             "edge-" + range, fromMs, fromMs + TableSpec.CELL_MS, DIMENSIONS, TablePartition.WHOLE);
-    try (TableBuilder builder =
+    try (TableFileBuilder builder =
         new TableFileBuilder(disk, "edge", spec, BuildLimits.DEFAULT.withBytesPerEvent(0))) {
       builder.addRows(
           convertEvents(
@@ -138,7 +128,7 @@ final class GeneratedTables implements AutoCloseable {
 
   private void buildTables(List<String> paths, int startDay, int endDay, BuildLimits limits)
       throws IOException {
-    List<TableBuilder> builders = new ArrayList<>();
+    List<TableFileBuilder> builders = new ArrayList<>();
     long fromMs = EventDays.START_MS + startDay * EventDays.DAY_MS;
     long toMs = EventDays.START_MS + endDay * EventDays.DAY_MS;
     for (int family = 0; family < paths.size(); family++) {
@@ -153,14 +143,14 @@ final class GeneratedTables implements AutoCloseable {
               .mapToObj(events)
               .collect(Collectors.groupingBy(event -> findFamily(event.advertiser())));
       for (Map.Entry<Integer, List<Event>> entry : eventsByFamily.entrySet()) {
-        PartialResult rows = convertEvents(entry.getValue());
+        InputRows rows = convertEvents(entry.getValue());
         buildNanos.addAndGet(-readCpuNanos());
         builders.get(entry.getKey()).addRows(rows);
         buildNanos.addAndGet(readCpuNanos());
       }
     }
     buildNanos.addAndGet(-readCpuNanos());
-    for (TableBuilder builder : builders) {
+    for (TableFileBuilder builder : builders) {
       try (builder) {
         builder.finishTable(new byte[0]);
       }
@@ -177,36 +167,7 @@ final class GeneratedTables implements AutoCloseable {
     return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
-  private static PartialResult convertEvents(List<Event> batch) {
-    List<KeyColumn> keys = new ArrayList<>();
-    for (Dimension dimension : DIMENSIONS) {
-      keys.add(
-          dimension.isNumeric()
-              ? new LongColumn(readLongs(batch, event -> (Long) event.getValue(dimension)))
-              : convertTexts(batch, dimension));
-    }
-    keys.add(new LongColumn(readLongs(batch, Event::eventTimeMs)));
-    keys.add(new LongColumn(readLongs(batch, event -> event.type().getCode())));
-    return new PartialResult(
-        batch.size(),
-        keys,
-        Map.of(
-            Metric.EVENTS, new SumColumn(readLongs(batch, _ -> 1)),
-            Metric.COST_MICROS, new SumColumn(readLongs(batch, Event::costMicros)),
-            Metric.REVENUE_MICROS, new SumColumn(readLongs(batch, Event::revenueMicros))));
-  }
-
-  private static long[] readLongs(List<Event> batch, ToLongFunction<Event> reader) {
-    return batch.stream().mapToLong(reader).toArray();
-  }
-
-  private static KeyColumn convertTexts(List<Event> batch, Dimension dimension) {
-    Map<Object, Integer> firstRows = new HashMap<>();
-    int[] codes = new int[batch.size()];
-    Arrays.setAll(
-        codes, row -> firstRows.computeIfAbsent(batch.get(row).getValue(dimension), _ -> row));
-    return TextColumn.fromCodes(
-        codes,
-        row -> ((String) batch.get(row).getValue(dimension)).getBytes(StandardCharsets.UTF_8));
+  private static InputRows convertEvents(List<Event> batch) {
+    return InputRows.fromEvents(batch, DIMENSIONS);
   }
 }

@@ -1,0 +1,150 @@
+package com.caravel.adrollup.serving.lifecycle;
+
+import com.caravel.adrollup.serving.lifecycle.TableTransfer.Copy;
+import com.caravel.adrollup.serving.placement.TableKey;
+import com.caravel.adrollup.serving.table.CorruptTableException;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets this node a table that it lacks. Each holder acts alone, on what the others report, and does
+ * the first of these that applies:
+ *
+ * <ol>
+ *   <li>If a peer has verified this node's build, it starts to use that.
+ *   <li>If a peer has a verified table, it copies it.
+ *   <li>If a peer has built one, it copies it, and verifies it against the shards.
+ *   <li>If it is the table's builder, or has waited long for that one, it builds the table.
+ * </ol>
+ *
+ * <p>So no table is read before a node other than its builder has verified it. Confined to the
+ * event loop.
+ */
+final class TableJobs {
+  /** The number of rounds after which a holder stops waiting for a builder that has not started. */
+  private static final int TAKEOVER_ROUND_COUNT = 30;
+
+  /** A running build may take this many times as long. */
+  private static final int RUNNING_BUILD_FACTOR = 32;
+
+  /** One step toward a verified table, which may take {@code heapBytes}. */
+  interface Job {
+    CompletableFuture<?> run(long heapBytes);
+  }
+
+  private final NodeEnvironment environment;
+  private final LayoutCatalog catalog;
+  private final TableStore store;
+  private final TableTransfer transfer;
+  private final DiskGuard diskGuard;
+  private long buildCount;
+
+  TableJobs(
+      NodeEnvironment environment,
+      LayoutCatalog catalog,
+      TableStore store,
+      TableTransfer transfer,
+      DiskGuard diskGuard) {
+    this.environment = environment;
+    this.catalog = catalog;
+    this.store = store;
+    this.transfer = transfer;
+    this.diskGuard = diskGuard;
+  }
+
+  long getBuildCount() {
+    return buildCount;
+  }
+
+  /** Returns the next step, given the peers' {@code allCopies}, or null if the node must wait. */
+  @Nullable Job planJob(Assignment assignment, DayLayout layout, List<Copy> allCopies, long round) {
+    List<Copy> copies =
+        allCopies.stream()
+            .filter(copy -> copy.id().version() == assignment.goal.version())
+            .toList();
+    StoredTable built = store.findUnverified(assignment.key);
+    if (built != null
+        && copies.stream().anyMatch(copy -> copy.verified() && copy.id().equals(built.getId()))) {
+      return _ -> store.addVerified(built);
+    }
+    Optional<Copy> source =
+        copies.stream().filter(Copy::isComplete).max(Comparator.comparing(Copy::verified));
+    if (source.isPresent()) {
+      return _ -> writeTable(assignment, path -> copyTable(source.get(), layout, path));
+    }
+    int timeoutRoundCount =
+        copies.isEmpty()
+            ? (isBuilder(assignment.key) ? 0 : TAKEOVER_ROUND_COUNT)
+            : TAKEOVER_ROUND_COUNT * RUNNING_BUILD_FACTOR;
+    if (assignment.isMetBy(built) || assignment.recordWait(round) < timeoutRoundCount) {
+      return null;
+    }
+    return heapBytes ->
+        writeTable(assignment, path -> buildTable(assignment, layout, path, heapBytes));
+  }
+
+  /** The holders take turns, so that a large slot's builds spread. */
+  private boolean isBuilder(TableKey key) {
+    List<String> holders = catalog.getPlacement().listHolders(key.slot());
+    return holders
+        .get(Math.floorMod(SealReader.hashRows(key) >> Integer.SIZE, holders.size()))
+        .equals(environment.nodeName());
+  }
+
+  private CompletableFuture<?> buildTable(
+      Assignment assignment, DayLayout layout, String path, long heapBytes) {
+    SealReader reader = new SealReader(environment, catalog, layout, assignment.key);
+    TableId id = reader.createId(assignment.getFailureCount());
+    transfer.addRunningBuild(id);
+    return Futures.invokeSafely(() -> reader.buildTable(id, path, heapBytes))
+        .whenComplete((_, _) -> transfer.removeRunningBuild(id))
+        .thenAccept(
+            table -> {
+              buildCount++;
+              store.addUnverified(table);
+            });
+  }
+
+  private CompletableFuture<?> copyTable(Copy source, DayLayout layout, String path) {
+    return transfer
+        .fetchTable(source, path)
+        .thenCompose(
+            table ->
+                source.verified()
+                    ? CompletableFuture.completedFuture(table)
+                    : new SealReader(environment, catalog, layout, source.id().key())
+                        .verifyTable(table)
+                        .thenApply(_ -> table))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null
+                  && Futures.unwrap(failure) instanceof CorruptTableException corruption) {
+                transfer.rejectCopy(source, corruption);
+              }
+            })
+        .thenCompose(store::addVerified);
+  }
+
+  /**
+   * Runs {@code writer} on a new path if the disk has space, and deletes the file after a failure.
+   */
+  private CompletableFuture<?> writeTable(
+      Assignment assignment, Function<String, CompletableFuture<?>> writer) {
+    String path = store.createTemporaryPath();
+    return diskGuard
+        .prepareWrite(assignment.goal.rowCount())
+        .thenCompose(_ -> writer.apply(path))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                var _ = store.deleteFile(path);
+              }
+            });
+  }
+}
