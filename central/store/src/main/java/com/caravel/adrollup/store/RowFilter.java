@@ -1,10 +1,16 @@
 package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Conditions that an export tests before it decodes a row. One worker at a time calls it. */
 public interface RowFilter {
+  /** Returns the groups whose tuples are tested. */
+  default List<DimensionGroup> getGroups() {
+    return DimensionGroup.ALL;
+  }
+
   /** Tests a tuple in the form of {@code Tuples}. The export remembers the result. */
   boolean acceptsTuple(DimensionGroup group, byte[] tuple);
 

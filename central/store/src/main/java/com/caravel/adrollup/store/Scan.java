@@ -25,6 +25,9 @@ public interface Scan {
 
   int getRowCount();
 
+  /** Returns a bit for the {@link EventType#getCode} of each type that the events may have. */
+  int getTypeMask();
+
   /** Returns true if a row is a sum of events, and false if it is one event. */
   boolean isRollup();
 
@@ -176,7 +179,7 @@ public interface Scan {
   void readTypeCodes(ReadBuffers buffers, int startRow, int rowCount, int[] target);
 
   /**
-   * Reads a measure. For raw rows the three counts are 0 or 1.
+   * Reads a measure, which is 0 if it is not stored. For raw rows the counts are 0 or 1.
    *
    * @return a bit count b, at most 64, such that every value read has a magnitude below 2^b
    */

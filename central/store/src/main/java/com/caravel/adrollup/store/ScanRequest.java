@@ -63,4 +63,10 @@ public record ScanRequest(
     return new ScanRequest(
         advertiser, newFromMs, newToMs, dimensions, bucketEnd, detail, condition, nonZeroMeasures);
   }
+
+  /** Returns whether the request groups by or tests a declared dimension. */
+  public boolean readsDeclaredDimensions() {
+    return dimensions.stream().anyMatch(Dimension::isDeclared)
+        || condition.getDimensions().stream().anyMatch(Dimension::isDeclared);
+  }
 }

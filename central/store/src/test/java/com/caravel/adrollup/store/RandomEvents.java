@@ -1,9 +1,12 @@
 package com.caravel.adrollup.store;
 
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventBuilder;
 import com.caravel.adrollup.model.event.EventIds;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.event.Measure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -17,11 +20,28 @@ final class RandomEvents {
   static final long SPAN_MS = Duration.ofDays(3).toMillis();
   static final List<Long> ADVERTISERS = List.of(7L, 0L, Long.MAX_VALUE, 123_456_789_012L);
 
+  /** Whether cubes and rollups hold declared types and amounts. */
+  static final boolean ROLLUPS_HAVE_MEASURES = false;
+
+  /** The first and last possible dimensions, with a gap between. The last has many values. */
+  static final List<Dimension> DECLARED_DIMENSIONS =
+      List.of(
+          Dimension.ofDeclared("deal", DimensionGroup.ofIndex(4), false),
+          Dimension.ofDeclared("line", DimensionGroup.ofIndex(5), true),
+          Dimension.ofDeclared("slot", DimensionGroup.ofIndex(8), false),
+          Dimension.ofDeclared("url", DimensionGroup.ofIndex(DimensionGroup.MAX_COUNT - 1), false));
+
+  private static final List<Measure> DECLARED_AMOUNTS =
+      List.of(
+          Measure.ofAmount(2), Measure.ofAmount(4), Measure.ofAmount(Measure.MAX_AMOUNT_COUNT - 1));
+
   private final SplittableRandom random;
   private final List<Event> history = new ArrayList<>();
   private final long timeStepMs;
   private final boolean hasExtremeAmounts;
   private final boolean hasSavedTimes;
+  private boolean hasDeclaredValues;
+  private boolean hasDeclaredMeasures;
 
   RandomEvents(SplittableRandom random) {
     this(random, false);
@@ -35,10 +55,22 @@ final class RandomEvents {
     hasExtremeAmounts = random.nextInt(3) == 0;
   }
 
+  /** Gives later events declared dimensions, and with hasMeasures also types and amounts. */
+  RandomEvents declareFields(boolean hasMeasures) {
+    hasDeclaredValues = true;
+    hasDeclaredMeasures = hasMeasures;
+    return this;
+  }
+
   List<Event> createEvents(int count) {
+    // Batches differ in the columns that they have.
+    int columnCount = hasDeclaredValues ? random.nextInt(DECLARED_DIMENSIONS.size() + 1) : 0;
     List<Event> events = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       Event event = history.isEmpty() || random.nextInt(4) > 0 ? createEvent() : createVariant();
+      if (hasDeclaredValues && random.nextBoolean()) {
+        event = changeDeclaredFields(event, columnCount);
+      }
       if (hasSavedTimes) {
         event =
             event.withSavedAtMs(
@@ -92,6 +124,31 @@ final class RandomEvents {
       case 5 -> variant.setType(EventType.CLICK).build();
       default -> original;
     };
+  }
+
+  private Event changeDeclaredFields(Event event, int columnCount) {
+    EventBuilder builder = event.toBuilder();
+    for (Dimension dimension : DECLARED_DIMENSIONS.subList(0, columnCount)) {
+      int value = random.nextInt(dimension == DECLARED_DIMENSIONS.getLast() ? 2000 : 3);
+      builder.setDeclaredValue(
+          dimension,
+          dimension.isNumeric() ? (Object) ((long) value << 40) : value == 0 ? "" : "é" + value);
+    }
+    if (hasDeclaredMeasures) {
+      DECLARED_AMOUNTS.stream()
+          .limit(columnCount)
+          .forEach(
+              amount ->
+                  builder.setDeclaredAmount(amount, random.nextBoolean() ? createAmount() : 0));
+      if (random.nextBoolean()) {
+        // A copy may then differ from its original only in the high bits of its type.
+        builder.setType(
+            EventType.fromCode(
+                (event.type().getCode() + 4 * random.nextInt(4)) % EventType.MAX_COUNT
+                    | random.nextInt(8) / 7 * 3));
+      }
+    }
+    return builder.build();
   }
 
   private long selectAdvertiser() {

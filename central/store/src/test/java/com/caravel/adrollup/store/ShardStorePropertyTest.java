@@ -29,10 +29,23 @@ class ShardStorePropertyTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void matchesModelAcrossFlushesCompactionsAndCrashes(long seed) {
+    runSteps(seed, /* declarationStep= */ -1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void matchesModelAcrossADeclarationOfFields(long seed) {
+    runSteps(seed, /* declarationStep= */ (int) (seed % 7));
+  }
+
+  private void runSteps(long seed, int declarationStep) {
     SplittableRandom random = new SplittableRandom(seed);
     RandomEvents events = new RandomEvents(random, seed % 4 != 0);
     StoreFixture fixture = new StoreFixture(seed, StoreFixture.createSmallSettings(random));
     for (int step = 0; step < 20; step++) {
+      if (step == declarationStep) {
+        events.declareFields(RandomEvents.ROLLUPS_HAVE_MEASURES);
+      }
       try (StoreSnapshot earlierSnapshot = fixture.getStore().pinSnapshot()) {
         random
             .ints(1 + random.nextInt(4), 0, 200)

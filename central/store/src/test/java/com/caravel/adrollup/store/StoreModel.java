@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a store must hold after it has folded some events, computed plainly. */
 final class StoreModel {
+  private static final List<Measure> MEASURES =
+      IntStream.range(0, Measure.MAX_COUNT).mapToObj(Measure::ofIndex).toList();
+
   private final Map<EventIdentity, Event> winners = new HashMap<>();
 
   private final Map<Event, Event> firstCopiesByBody = new HashMap<>();
@@ -75,6 +78,19 @@ final class StoreModel {
           .as("%s", request)
           .isEqualTo(aggregateEvents(request));
     }
+    for (Dimension dimension : RandomEvents.DECLARED_DIMENSIONS) {
+      ScanRequest request =
+          new ScanRequest(
+              range.advertiser(),
+              range.fromMs(),
+              range.toMs(),
+              Set.of(dimension, Dimension.CAMPAIGN),
+              range.bucketEnd(),
+              false);
+      assertThat(aggregateScans(snapshot, request))
+          .as("%s", request)
+          .isEqualTo(aggregateEvents(request));
+    }
   }
 
   /** Returns the non-zero sums by advertiser, bucket end, dimension values and measure. */
@@ -103,7 +119,8 @@ final class StoreModel {
     int[] rows = Arrays.copyOf(positions, scan.selectRows(buffers, startRow, rowCount, positions));
     List<List<Object>> keys = readKeys(scan, buffers, startRow, rowCount, rows, request);
     long[] values = new long[rowCount];
-    for (Measure measure : Measure.BUILT_IN) {
+    for (Measure measure :
+        scan.isRollup() && !RandomEvents.ROLLUPS_HAVE_MEASURES ? Measure.BUILT_IN : MEASURES) {
       int magnitudeBits = scan.readMeasure(buffers, measure, startRow, rowCount, values);
       int actualBits = 0;
       for (int row : rows) {
@@ -127,15 +144,9 @@ final class StoreModel {
                           event.advertiser(),
                           request.bucketEnd().applyAsLong(event.eventTimeMs())));
               request.dimensions().forEach(dimension -> key.add(event.getValue(dimension)));
-              addValue(
-                  sums,
-                  key,
-                  List.of(Measure.IMPRESSIONS, Measure.CLICKS, Measure.CONVERSIONS)
-                      .get(event.type().getCode()),
-                  BigInteger.ONE);
-              addValue(sums, key, Measure.COST_MICROS, BigInteger.valueOf(event.costMicros()));
-              addValue(
-                  sums, key, Measure.REVENUE_MICROS, BigInteger.valueOf(event.revenueMicros()));
+              MEASURES.forEach(
+                  measure ->
+                      addValue(sums, key, measure, BigInteger.valueOf(event.getMeasure(measure))));
             });
     return sums;
   }

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.store.column;
 
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Measure;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -9,9 +11,10 @@ public class BlockCache {
   /**
    * Tables of rows use the slots from 0, and the directories that locate them use those from here.
    */
-  static final int FIRST_DIRECTORY_SLOT = 20;
+  static final int FIRST_DIRECTORY_SLOT =
+      20 + DimensionGroup.MAX_DECLARED_COUNT + Measure.MAX_DECLARED_AMOUNT_COUNT;
 
-  private static final int SLOT_COUNT = 24;
+  private static final int SLOT_COUNT = FIRST_DIRECTORY_SLOT + 4;
 
   private final int maxFileCount;
   private final @Nullable Block[] sharedBlocks = new Block[SLOT_COUNT];

@@ -1,14 +1,16 @@
 package com.caravel.adrollup.store.column;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * The row ranges that one thread is about to read from tables with the same columns. The first read
- * of a column starts its disk reads in all ranges, so that they overlap instead of each waiting for
- * a page fault. Columns that are never read are never fetched. Not thread-safe.
+ * The row ranges that one thread is about to read from tables of one kind, in which a column mostly
+ * has one meaning. The first read of a column starts its disk reads in all ranges, so that they
+ * overlap instead of each waiting for a page fault. Columns that are never read are never fetched.
+ * Not thread-safe.
  */
 public final class ColumnPrefetcher {
   /** A reader searches the keys of a longer range, and reads few of them. */
@@ -21,7 +23,7 @@ public final class ColumnPrefetcher {
 
   private final List<Range> ranges = new ArrayList<>();
   private final Map<Table, Integer> lastRangeIndexByTable = new HashMap<>();
-  private int prefetchedColumnMask;
+  private final BitSet prefetchedColumns = new BitSet();
 
   /** Adds the non-empty range [startRow, endRow). */
   public void addRange(Table table, int startRow, int endRow) {
@@ -43,24 +45,27 @@ public final class ColumnPrefetcher {
   public void clearRanges() {
     ranges.clear();
     lastRangeIndexByTable.clear();
-    prefetchedColumnMask = 0;
+    prefetchedColumns.clear();
   }
 
   /** Starts to read column in every range, unless that has been done. */
   public void prefetchColumn(int column) {
-    if ((prefetchedColumnMask & (1 << column)) == 0) {
-      prefetchedColumnMask |= 1 << column;
+    if (!prefetchedColumns.get(column)) {
+      prefetchedColumns.set(column);
       prefetchRanges(column);
     }
   }
 
   private void prefetchRanges(int column) {
     for (Range range : ranges) {
-      range.table().prefetchIndex(column, range.startRow(), range.endRow());
+      if (column < range.table().getColumnCount()) {
+        range.table().prefetchIndex(column, range.startRow(), range.endRow());
+      }
     }
     for (Range range : ranges) {
-      if (column != Table.KEY_COLUMN
-          || range.endRow() - range.startRow() <= MAX_PREFETCHED_KEY_COUNT) {
+      if (column < range.table().getColumnCount()
+          && (column != Table.KEY_COLUMN
+              || range.endRow() - range.startRow() <= MAX_PREFETCHED_KEY_COUNT)) {
         range.table().prefetchBlocks(column, range.startRow(), range.endRow());
       }
     }

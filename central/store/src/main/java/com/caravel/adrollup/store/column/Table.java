@@ -57,6 +57,10 @@ public final class Table {
     return rowCount;
   }
 
+  int getColumnCount() {
+    return columnCount;
+  }
+
   /** Returns the offset at which the blocks end and their index starts. */
   public long getIndexOffset() {
     return indexOffset;

@@ -28,7 +28,6 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Copies a dictionary without the values of purged advertisers. Placeholders take the positions of
@@ -38,8 +37,7 @@ import java.util.stream.Stream;
 public final class DictionaryRewrite {
   private final Dictionary source;
   private final Retention retention;
-  private final List<BitSet> usedCodes =
-      Stream.generate(BitSet::new).limit(Dictionary.PART_COUNT).toList();
+  private final List<BitSet> usedCodes = Dictionary.createCodeSets();
   private final Set<String> markedFileNames = new HashSet<>();
   private final ReadBuffers buffers = new ReadBuffers();
 

@@ -125,6 +125,11 @@ final class CubeScan implements Scan {
   }
 
   @Override
+  public int getTypeMask() {
+    return 1 << getTypeCode();
+  }
+
+  @Override
   public boolean isRollup() {
     return true;
   }

@@ -28,6 +28,9 @@ final class AppendableGroup extends GroupDictionary {
     layout = TupleLayout.ofPart(partIndex);
     columns = new AppendableColumn[layout.columnCount()];
     Arrays.setAll(columns, _ -> new AppendableColumn(memory));
+    if (partIndex >= Dictionary.BUILT_IN_PART_COUNT) {
+      var _ = addTuple(hashTuple(new byte[0]), new byte[0], 0, 0);
+    }
   }
 
   /** Redirects all reads, after which the memory may be freed. No tuple may be added any more. */

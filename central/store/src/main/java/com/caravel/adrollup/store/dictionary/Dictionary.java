@@ -8,20 +8,33 @@ import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The implementation of {@link StoreDictionary} that files refer to. A dictionary is either
- * <i>appendable</i>, and in direct memory, or <i>immutable</i>, and a mapped file. Thread-safe.
+ * <i>appendable</i>, and in direct memory, or <i>immutable</i>, and a mapped file. In a declared
+ * group's part, the default has tuple code 0 and value code 0. Thread-safe.
  */
 public final class Dictionary implements StoreDictionary {
-  /** The number of parts: one for each dimension group, and then one for reasons. */
-  public static final int PART_COUNT = DimensionGroup.COUNT + 1;
+  /** The parts of every dictionary: one for each built-in group, and then one for reasons. */
+  static final int BUILT_IN_PART_COUNT = DimensionGroup.COUNT + 1;
+
+  /** The parts of declared groups follow, up to the last one that has a value. */
+  public static final int MAX_PART_COUNT = DimensionGroup.MAX_COUNT + 1;
+
+  public static final int REASON_PART = DimensionGroup.COUNT;
+
+  /** Stands for every declared part that a dictionary lacks. No tuple is added to it. */
+  private static final AppendableGroup DEFAULT_PART =
+      new AppendableGroup(BUILT_IN_PART_COUNT, NativeMemory.createCollected());
 
   private final AtomicInteger referenceCount = new AtomicInteger();
   private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -59,11 +72,12 @@ public final class Dictionary implements StoreDictionary {
     List<AppendableGroup> interned = createParts(overlayMemory);
     Dictionary overlay =
         new Dictionary(
-            IntStream.range(0, PART_COUNT)
+            IntStream.range(0, BUILT_IN_PART_COUNT)
                 .mapToObj(index -> new OverlayGroup(getPart(index), interned.get(index)))
                 .toList(),
             overlayMemory);
     overlay.base = this;
+    overlay.addParts(getPartCount());
     return overlay;
   }
 
@@ -73,13 +87,62 @@ public final class Dictionary implements StoreDictionary {
   }
 
   static List<AppendableGroup> createParts(NativeMemory memory) {
-    return IntStream.range(0, PART_COUNT)
+    return IntStream.range(0, BUILT_IN_PART_COUNT)
         .mapToObj(index -> new AppendableGroup(index, memory))
         .toList();
   }
 
+  public static int getPartIndex(DimensionGroup group) {
+    return group.isDeclared() ? group.getIndex() + 1 : group.getIndex();
+  }
+
+  /** Returns an empty set of tuple codes for each possible part. */
+  public static List<BitSet> createCodeSets() {
+    return Stream.generate(BitSet::new).limit(MAX_PART_COUNT).toList();
+  }
+
+  /** Returns the codes of one part of codeSets, with 0 if the part is a declared group's. */
+  static BitSet includeDefault(List<BitSet> codeSets, int partIndex) {
+    if (partIndex < BUILT_IN_PART_COUNT) {
+      return codeSets.get(partIndex);
+    }
+    BitSet codes = (BitSet) codeSets.get(partIndex).clone();
+    codes.set(0);
+    return codes;
+  }
+
+  int getPartCount() {
+    return parts.size();
+  }
+
   GroupDictionary getPart(int partIndex) {
+    List<? extends GroupDictionary> present = parts;
+    return partIndex < present.size() ? present.get(partIndex) : DEFAULT_PART;
+  }
+
+  /** Returns a part to which tuples may be added, and creates it if necessary. */
+  GroupDictionary requirePart(int partIndex) {
+    if (partIndex >= parts.size()) {
+      addParts(partIndex + 1);
+    }
     return parts.get(partIndex);
+  }
+
+  private synchronized void addParts(int partCount) {
+    if (parts.size() < partCount && !isAppendable()) {
+      throw new IllegalStateException("The dictionary is immutable");
+    }
+    List<GroupDictionary> extended = new ArrayList<>(parts);
+    while (extended.size() < partCount) {
+      AppendableGroup added = new AppendableGroup(extended.size(), memory);
+      extended.add(base == null ? added : new OverlayGroup(base.getPart(extended.size()), added));
+    }
+    parts = List.copyOf(extended);
+  }
+
+  /** Returns the most tuples that one part has. */
+  public int getMaxTupleCount() {
+    return parts.stream().mapToInt(GroupDictionary::getTupleCount).max().orElseThrow();
   }
 
   /** Only for an immutable dictionary. */
@@ -91,7 +154,7 @@ public final class Dictionary implements StoreDictionary {
    * Returns the part whose tuples are reasons in UTF-8. A reason's code is its tuple code plus 1.
    */
   public GroupDictionary getReasons() {
-    return getPart(DimensionGroup.COUNT);
+    return getPart(REASON_PART);
   }
 
   /** Returns the code of reason, which is 0 for the empty string. */
@@ -107,8 +170,14 @@ public final class Dictionary implements StoreDictionary {
         : new String(getReasons().getTuple(reasonCode - 1), StandardCharsets.UTF_8);
   }
 
+  /** Returns the part of group, for reading. */
   public GroupDictionary getGroup(DimensionGroup group) {
-    return getPart(group.getIndex());
+    return getPart(getPartIndex(group));
+  }
+
+  /** Returns the part of group, for adding tuples. */
+  public GroupDictionary requireGroup(DimensionGroup group) {
+    return requirePart(getPartIndex(group));
   }
 
   /** Returns the direct memory in use, which is 0 for an immutable dictionary. */
@@ -168,7 +237,7 @@ public final class Dictionary implements StoreDictionary {
   }
 
   private void replaceParts(List<MappedGroup> newParts, NativeMemory newMemory) {
-    for (int index = 0; index < PART_COUNT; index++) {
+    for (int index = 0; index < parts.size(); index++) {
       if (parts.get(index) instanceof AppendableGroup group) {
         group.setSuccessor(newParts.get(index));
       }
@@ -222,7 +291,9 @@ public final class Dictionary implements StoreDictionary {
 
   @Override
   public int findValueCode(Dimension dimension, long value) {
-    return getColumn(dimension).findValueCode(Column.encodeLong(value));
+    return getColumn(dimension)
+        .findValueCode(
+            dimension.isDeclared() ? Tuples.encodeDeclaredLong(value) : Column.encodeLong(value));
   }
 
   @Override
@@ -242,7 +313,10 @@ public final class Dictionary implements StoreDictionary {
 
   @Override
   public long getLong(Dimension dimension, int valueCode) {
-    return Tuples.readLong(getColumn(dimension).getValue(valueCode), 0, 0);
+    byte[] value = getColumn(dimension).getValue(valueCode);
+    return dimension.isDeclared()
+        ? Tuples.readDeclaredLong(value, 0, value.length)
+        : Tuples.readLong(value, 0, 0);
   }
 
   @Override

@@ -40,16 +40,18 @@ public record DictionaryCopier(StoreDirectory directory, ParallelTasks tasks) {
       throws IOException {
     MappedDictionary copy =
         writeFile(
+            source,
             (file, arena, index) ->
                 index == DimensionGroup.AD.getIndex()
                     ? copyAllTuples(file, arena, ads, index)
-                    : copyUsedTuples(file, arena, source, index, usedCodes.get(index)));
+                    : copyUsedTuples(
+                        file, arena, source, index, Dictionary.includeDefault(usedCodes, index)));
     return DictionaryFile.ofImmutable(new Dictionary(copy));
   }
 
   /** Returns a copy of source that also keeps its value codes. */
   MappedDictionary copyDictionary(Dictionary source) throws IOException {
-    return writeFile((file, arena, index) -> copyAllTuples(file, arena, source, index));
+    return writeFile(source, (file, arena, index) -> copyAllTuples(file, arena, source, index));
   }
 
   /** Works like {@link #copyDictionary} without the disk: the parts are in the memory of target. */
@@ -57,10 +59,10 @@ public record DictionaryCopier(StoreDirectory directory, ParallelTasks tasks) {
     PartWriter partWriter = (sink, arena, index) -> copyAllTuples(sink, arena, source, index);
     // A growing buffer would take a multiple of the final size while source is still loaded.
     MemorySink counter = new MemorySink(null);
-    var _ = writeParts(counter, partWriter, Long.MAX_VALUE);
+    var _ = writeParts(source, counter, partWriter, Long.MAX_VALUE);
     MemorySegment memory = target.reserveBytes(counter.getPosition());
     List<MappedGroup.Location> parts =
-        writeParts(new MemorySink(memory), partWriter, Long.MAX_VALUE);
+        writeParts(source, new MemorySink(memory), partWriter, Long.MAX_VALUE);
     ByteSource bytes = new ByteSource("of a dictionary in memory", memory, _ -> {});
     return IntStream.range(0, parts.size())
         .mapToObj(index -> new MappedGroup(bytes, parts.get(index), TupleLayout.ofPart(index)))
@@ -68,9 +70,10 @@ public record DictionaryCopier(StoreDirectory directory, ParallelTasks tasks) {
   }
 
   private List<MappedGroup.Location> writeParts(
-      ByteSink sink, PartWriter partWriter, long maxHeapBytes) throws IOException {
+      Dictionary source, ByteSink sink, PartWriter partWriter, long maxHeapBytes)
+      throws IOException {
     List<MappedGroup.Location> parts = new ArrayList<>();
-    for (int index = 0; index < Dictionary.PART_COUNT; index++) {
+    for (int index = 0; index < source.getPartCount(); index++) {
       try (SpillArena arena = new SpillArena(directory, maxHeapBytes)) {
         parts.add(partWriter.writePart(sink, arena, index));
       }
@@ -78,11 +81,11 @@ public record DictionaryCopier(StoreDirectory directory, ParallelTasks tasks) {
     return parts;
   }
 
-  private MappedDictionary writeFile(PartWriter partWriter) throws IOException {
+  private MappedDictionary writeFile(Dictionary source, PartWriter partWriter) throws IOException {
     try (DataFileWriter writer =
         new DataFileWriter(directory, DictionaryFile.IMMUTABLE_EXTENSION)) {
       List<MappedGroup.Location> parts =
-          writeParts(writer, partWriter, MemoryBudget.DICTIONARY_CONVERSION.getBytes());
+          writeParts(source, writer, partWriter, MemoryBudget.DICTIONARY_CONVERSION.getBytes());
       return MappedDictionary.finishFile(
           directory, writer, new MappedDictionary.Metadata(/* ordered= */ false, parts), tasks);
     }

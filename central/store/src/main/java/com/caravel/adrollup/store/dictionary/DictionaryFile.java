@@ -63,7 +63,7 @@ public final class DictionaryFile {
     return new DictionaryFile(
         dictionary,
         new FileEntry(directory.createFileName(EXTENSION), 0),
-        Collections.nCopies(Dictionary.PART_COUNT, 0),
+        Collections.nCopies(Dictionary.BUILT_IN_PART_COUNT, 0),
         null);
   }
 
@@ -208,7 +208,7 @@ public final class DictionaryFile {
   }
 
   private static List<Integer> countTuples(Dictionary dictionary) {
-    return IntStream.range(0, Dictionary.PART_COUNT)
+    return IntStream.range(0, dictionary.getPartCount())
         .mapToObj(partIndex -> dictionary.getPart(partIndex).getTupleCount())
         .toList();
   }

@@ -26,16 +26,18 @@ import java.util.stream.IntStream;
  *
  * <p>Format, little-endian: a sequence of chunks. A chunk is int32 length of the chunk, int32 magic
  * {@code ADDC}, int32 format version, int32 part index, for each tuple an int32 length and its
- * bytes, and int32 CRC-32C of the chunk's preceding bytes. Version 2 adds the part for reasons.
+ * bytes, and int32 CRC-32C of the chunk's preceding bytes. Version 2 adds the part for reasons. The
+ * chunks of declared groups have version 3.
  */
 final class DictionaryLog {
   private static final int MAGIC = 0x43444441;
-  private static final int FORMAT_VERSION = 2;
+  private static final int BUILT_IN_FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int HEADER_BYTES = 4 * Integer.BYTES;
   private static final int TARGET_CHUNK_BYTES = 1 << 18;
 
   private static final List<Integer> PART_INDEXES =
-      IntStream.range(0, Dictionary.PART_COUNT).boxed().toList();
+      IntStream.range(0, Dictionary.MAX_PART_COUNT).boxed().toList();
 
   /** After this share of a file, as a divisor, a loader makes room for the rest. */
   private static final int SAMPLE_DIVISOR = 16;
@@ -58,6 +60,7 @@ final class DictionaryLog {
   static Dictionary loadTuples(Disk disk, FileEntry entry, ParallelTasks tasks) throws IOException {
     NativeMemory memory = NativeMemory.createExplicit();
     List<AppendableGroup> parts = Dictionary.createParts(memory);
+    Dictionary dictionary = new Dictionary(parts, memory);
     int inventoryIndex = DimensionGroup.INVENTORY.getIndex();
     List<Pass> passes = new ArrayList<>();
     for (TupleLoader loader : parts.get(inventoryIndex).listLoaders()) {
@@ -70,9 +73,11 @@ final class DictionaryLog {
                 visitTuples(
                     chunk,
                     (_, start, end) ->
-                        parts.get(partIndex).internTuple(Arrays.copyOfRange(chunk, start, end)))));
+                        dictionary
+                            .requirePart(partIndex)
+                            .internTuple(Arrays.copyOfRange(chunk, start, end)))));
     tasks.processAll(passes, pass -> readChunks(disk, entry, pass.partIndexes(), pass.visitor()));
-    return new Dictionary(parts, memory);
+    return dictionary;
   }
 
   private static ChunkVisitor createVisitor(TupleLoader loader, long fileBytes) {
@@ -108,9 +113,10 @@ final class DictionaryLog {
     try (DiskFile file = entry.sizeBytes() == 0 ? disk.create(path) : disk.open(path)) {
       checkSize(file, entry);
       file.truncate(entry.sizeBytes());
-      for (int partIndex : PART_INDEXES) {
+      for (int partIndex = 0; partIndex < newCounts.size(); partIndex++) {
         int endCode = newCounts.get(partIndex);
-        for (int code = oldCounts.get(partIndex); code < endCode; ) {
+        for (int code = partIndex < oldCounts.size() ? oldCounts.get(partIndex) : 0;
+            code < endCode; ) {
           code = appendChunk(file, dictionary, partIndex, code, endCode);
         }
       }
@@ -131,7 +137,8 @@ final class DictionaryLog {
     ByteOutput chunk = new ByteOutput();
     chunk.writeInt(0);
     chunk.writeInt(MAGIC);
-    chunk.writeInt(FORMAT_VERSION);
+    chunk.writeInt(
+        partIndex < Dictionary.BUILT_IN_PART_COUNT ? BUILT_IN_FORMAT_VERSION : FORMAT_VERSION);
     chunk.writeInt(partIndex);
     int code = startCode;
     while (code < endCode && chunk.getLength() < TARGET_CHUNK_BYTES) {

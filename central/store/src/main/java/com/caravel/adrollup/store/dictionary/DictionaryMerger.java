@@ -8,6 +8,7 @@ import com.caravel.adrollup.store.file.SpillArena;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -19,14 +20,17 @@ public final class DictionaryMerger {
   /**
    * The tuples to take from one dictionary.
    *
-   * @param usedCodes for each of the {@link Dictionary#PART_COUNT} parts, a set of tuple codes. A
-   *     reason's tuple code is its reason code minus 1.
+   * @param usedCodes a result of {@link Dictionary#createCodeSets}. A reason's tuple code is its
+   *     reason code minus 1.
    */
   public record Source(Dictionary dictionary, List<BitSet> usedCodes) {}
 
   /** The new dictionary, and for each source and part the new code of each old one. */
   public record Result(DictionaryFile file, List<IntArray[]> translations) {
-    /** Returns the new tuple code of each used tuple code. Other elements are -1, or missing. */
+    /**
+     * Returns the new tuple code of each used tuple code. Other elements are -1, or missing, as may
+     * be that of a declared default, which stays 0.
+     */
     public IntArray getTranslation(int sourceIndex, int partIndex) {
       return translations.get(sourceIndex)[partIndex];
     }
@@ -74,18 +78,36 @@ public final class DictionaryMerger {
       SpillArena arena,
       List<IntArray[]> translations)
       throws IOException {
-    sources.forEach(_ -> translations.add(new IntArray[Dictionary.PART_COUNT]));
+    for (Source _ : sources) {
+      translations.add(new IntArray[Dictionary.MAX_PART_COUNT]);
+      Arrays.fill(translations.getLast(), IntArray.EMPTY);
+    }
+    int partCount =
+        sources.stream()
+            .mapToInt(DictionaryMerger::countUsedParts)
+            .reduce(Dictionary.BUILT_IN_PART_COUNT, Math::max);
     List<MappedGroup.Location> parts = new ArrayList<>();
-    for (int partIndex = 0; partIndex < Dictionary.PART_COUNT; partIndex++) {
+    for (int partIndex = 0; partIndex < partCount; partIndex++) {
       GroupMerger merger = new GroupMerger(tasks, arena);
       for (int index = 0; index < sources.size(); index++) {
         Source source = sources.get(index);
         translations.get(index)[partIndex] =
             merger.addTuples(
-                source.dictionary().getPart(partIndex), source.usedCodes().get(partIndex));
+                source.dictionary().getPart(partIndex),
+                Dictionary.includeDefault(source.usedCodes(), partIndex));
       }
       parts.add(merger.writeGroup(file, TupleLayout.ofPart(partIndex).columnCount(), storesHashes));
     }
     return new MappedDictionary.Metadata(/* ordered= */ true, parts);
+  }
+
+  /** Returns the number of parts up to the last of which source uses more than a default. */
+  private static int countUsedParts(Source source) {
+    int count = source.usedCodes().size();
+    while (count > Dictionary.BUILT_IN_PART_COUNT
+        && source.usedCodes().get(count - 1).length() <= 1) {
+      count--;
+    }
+    return count;
   }
 }

@@ -49,7 +49,8 @@ final class EntryCache {
 
   /**
    * Sets codes[start, end) to the codes of those tuples of table, whose hashes are given, or to -1.
-   * No tuple is empty, so none matches an empty line. Overwrites scratch.
+   * Only a declared default is empty and so matches an empty line, which gives its code, 0.
+   * Overwrites scratch.
    */
   void findCodes(TupleTable table, int start, int end, long[] hashes, int[] codes, long[] scratch) {
     MemorySegment memory = lines.getMemory();

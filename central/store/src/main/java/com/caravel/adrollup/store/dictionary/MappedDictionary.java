@@ -29,7 +29,7 @@ record MappedDictionary(DataFile file, boolean isOrdered, List<MappedGroup> part
     return new MappedDictionary(
         file,
         metadata.ordered(),
-        IntStream.range(0, Dictionary.PART_COUNT)
+        IntStream.range(0, metadata.parts().size())
             .mapToObj(
                 index ->
                     new MappedGroup(
@@ -41,7 +41,12 @@ record MappedDictionary(DataFile file, boolean isOrdered, List<MappedGroup> part
   static MappedDictionary finishFile(
       StoreDirectory directory, DataFileWriter writer, Metadata metadata, ParallelTasks tasks)
       throws IOException {
-    MappedDictionary dictionary = open(directory, writer.finishFile(metadata));
+    MappedDictionary dictionary =
+        open(
+            directory,
+            metadata.parts().size() > Dictionary.BUILT_IN_PART_COUNT
+                ? writer.finishFile(metadata, DataFile.MAX_FORMAT_VERSION)
+                : writer.finishFile(metadata));
     try {
       dictionary.verifyIndexes(tasks);
       directory.getDisk().syncDirectory(StoreDirectory.PATH);

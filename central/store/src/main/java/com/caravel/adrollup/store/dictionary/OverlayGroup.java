@@ -15,6 +15,10 @@ final class OverlayGroup extends GroupDictionary {
     this.base = base;
     this.interned = interned;
     codes = new ExtendedCodes(base.getTupleCount());
+    if (interned.getTupleCount() > 0) {
+      // It is the default of a declared group.
+      codes.appendCode(0);
+    }
   }
 
   @Override

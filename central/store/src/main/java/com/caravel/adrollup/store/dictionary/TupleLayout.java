@@ -5,14 +5,14 @@ import com.caravel.adrollup.model.event.Tuples;
 
 /**
  * How the tuples of one part of a {@link Dictionary} consist of values. A group's follow {@link
- * Tuples}, and a reason is its only value.
+ * Tuples}, and a reason or a declared group's tuple is its only value.
  *
  * @param valueBytes the length of every value, or 0 if it varies
  * @param hasLengths whether each value follows its length
  */
 record TupleLayout(int columnCount, int valueBytes, boolean hasLengths) {
   static TupleLayout ofPart(int partIndex) {
-    if (partIndex == DimensionGroup.COUNT) {
+    if (partIndex >= Dictionary.REASON_PART) {
       return new TupleLayout(1, 0, /* hasLengths= */ false);
     }
     DimensionGroup group = DimensionGroup.ALL.get(partIndex);

@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * translation from the tuple codes of each. It is derived and local, so no manifest names it.
  * Thread-safe.
  *
- * <p>Format: a {@link DataFile} with the body of a {@link MappedDictionary} without reasons or
- * hashes, and then {@link PackedInts} for each member and dimension group.
+ * <p>Format: a {@link DataFile} with the body of a {@link MappedDictionary} without reasons,
+ * declared groups or hashes, and then {@link PackedInts} for each member and dimension group.
  */
 public final class UnionFile {
   public static final String FILE_NAME = "union";
@@ -192,7 +191,7 @@ public final class UnionFile {
   }
 
   private static DictionaryMerger.Source selectAllTuples(Dictionary source) {
-    List<BitSet> usedCodes = Stream.generate(BitSet::new).limit(Dictionary.PART_COUNT).toList();
+    List<BitSet> usedCodes = Dictionary.createCodeSets();
     DimensionGroup.ALL.forEach(
         group -> usedCodes.get(group.getIndex()).set(0, source.getTupleCount(group)));
     return new DictionaryMerger.Source(source, usedCodes);

@@ -37,8 +37,10 @@ public final class DataFile {
   static final int MAGIC = 0x46524441;
   static final int STUB_MAGIC = 0x53524441;
 
-  /** The version of new segments, which added the checksums of their filters. */
-  public static final int MAX_FORMAT_VERSION = 5;
+  /**
+   * The version of new segments. Version 5 added their filters' checksums, and 6 declared fields.
+   */
+  public static final int MAX_FORMAT_VERSION = 6;
 
   /** The version of other new files. Raising it would change the content hashes of stubs. */
   static final int FORMAT_VERSION = 4;

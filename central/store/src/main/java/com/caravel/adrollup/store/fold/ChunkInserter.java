@@ -94,7 +94,11 @@ public final class ChunkInserter {
         }
       }
     }
-    RowBuffer rows = memtable.allocateRows(chunk.storedRows.getIdWordCount(), sortKeys.length);
+    RowBuffer rows =
+        memtable.allocateRows(
+            chunk.storedRows.getIdWordCount(),
+            chunk.storedRows.getDeclaredColumns(),
+            sortKeys.length);
     rows.setRows(0, chunk.storedRows, 0, sortKeys.length);
     BodyHasher.hashRows(rows, memtable.getDictionary(), hashes);
     return memtable.addChunk(rows, memtable.storeKeys(sortKeys, hashes));

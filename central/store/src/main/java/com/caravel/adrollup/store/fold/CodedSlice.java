@@ -28,11 +28,11 @@ record CodedSlice(
   /** Adds the tuples of batch to dictionary, and returns its rows in slices that fit a chunk. */
   static List<CodedSlice> sliceBatch(EventBatch batch, Dictionary dictionary) {
     long[][] tupleHashes = BodyHasher.hashTuples(batch);
-    int[][] storeCodes = new int[DimensionGroup.COUNT][];
-    for (DimensionGroup group : DimensionGroup.ALL) {
+    int[][] storeCodes = new int[tupleHashes.length][];
+    for (DimensionGroup group : batch.listGroups()) {
       storeCodes[group.getIndex()] =
           dictionary
-              .getGroup(group)
+              .requireGroup(group)
               .internTuples(batch.getTuples(group), tupleHashes[group.getIndex()]);
     }
     int[] adCodes = storeCodes[DimensionGroup.AD.getIndex()];

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.fold;
 
+import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.model.event.ConflictOrder;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
@@ -59,13 +60,16 @@ public final class PreparedChunk {
     dictionary = memtable.getDictionary();
     int count = 0;
     int idWordCount = 0;
+    DeclaredColumns columns = DeclaredColumns.NONE;
     for (CodedSlice slice : slices) {
       count += slice.getRowCount();
+      columns = columns.union(slice.batch().getDeclaredColumns());
+      memtable.recordTypes(slice.batch().computeTypeMask());
       idWordCount =
           Math.max(
               idWordCount, RowCodec.countIdWords(slice.batch(), slice.startRow(), slice.endRow()));
     }
-    rows = memtable.allocateRows(idWordCount, count);
+    rows = memtable.allocateRows(idWordCount, columns, count);
     advertisers = new long[count];
     sectionIds = new int[count];
     sortKeys = new long[count];
@@ -119,6 +123,11 @@ public final class PreparedChunk {
     }
     BodyHasher.addHeadersAndAmounts(rows, result);
     BodyHasher.addReasons(rows, dictionary, result);
+    for (int index = 0; index < slices.size(); index++) {
+      CodedSlice slice = slices.get(index);
+      BodyHasher.addDeclaredValues(
+          slice.batch(), slice.startRow(), slice.tupleHashes(), targetRows.get(index), result);
+    }
     return result;
   }
 

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.store.lifecycle;
 
-import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.store.compaction.CompactionPolicy;
@@ -65,8 +64,7 @@ record StoreLimits(
    * Returns whether the generation has reached its direct memory, or the heap of its conversion.
    */
   boolean isDictionaryFull(Dictionary dictionary) {
-    long tupleCount =
-        DimensionGroup.ALL.stream().mapToLong(dictionary::getTupleCount).max().orElseThrow();
+    long tupleCount = dictionary.getMaxTupleCount();
     return dictionary.getMemoryBytes() > dictionaryBytes
         || tupleCount * CONVERSION_BYTES_PER_TUPLE > MemoryBudget.DICTIONARY_CONVERSION.getBytes();
   }

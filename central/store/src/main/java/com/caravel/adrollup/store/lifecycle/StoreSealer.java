@@ -3,7 +3,6 @@ package com.caravel.adrollup.store.lifecycle;
 import com.caravel.adrollup.model.Build;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.DaySealer;
 import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.SealedDay;
@@ -255,10 +254,7 @@ final class StoreSealer implements DaySealer {
               day.stream()
                   .filter(partition -> partition.getDictionary() == file.dictionary())
                   .toList());
-      int tupleCount =
-          DimensionGroup.ALL.stream()
-              .mapToInt(file.dictionary()::getTupleCount)
-              .reduce(1, Math::max);
+      int tupleCount = Math.max(1, file.dictionary().getMaxTupleCount());
       dayBytes += (long) (file.entry().sizeBytes() * Math.min(1, (double) rowCount / tupleCount));
     }
     return dayBytes;

@@ -1,12 +1,15 @@
 package com.caravel.adrollup.store.memtable;
 
+import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.Sections;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAccumulator;
 
 /**
@@ -41,7 +44,9 @@ public final class Memtable {
   private int identityCount;
   private final LongAccumulator minSortKey = new LongAccumulator(Math::min, Long.MAX_VALUE);
   private final LongAccumulator maxSortKey = new LongAccumulator(Math::max, Long.MIN_VALUE);
+  private final AtomicInteger typeMask = new AtomicInteger(EventType.BUILT_IN_MASK);
   private int idWordCount = 1;
+  private DeclaredColumns declaredColumns = DeclaredColumns.NONE;
   private long rowCount;
   private long eventCount;
 
@@ -93,11 +98,16 @@ public final class Memtable {
   }
 
   /** Returns zeroed rows for a later {@link #addChunk}. Thread-safe. */
-  public RowBuffer allocateRows(int rowIdWordCount, int count) {
-    LongBuffer memory = arena.allocateWords((RowBuffer.FIRST_ID_WORD + rowIdWordCount) * count);
+  public RowBuffer allocateRows(int rowIdWordCount, DeclaredColumns columns, int count) {
+    LongBuffer memory = arena.allocateWords(RowBuffer.countWords(rowIdWordCount, columns) * count);
     // A sequential pass brings the rows into the cache faster than the caller's scattered writes.
     Arrays.fill(memory.array(), memory.arrayOffset(), memory.arrayOffset() + memory.capacity(), 0);
-    return new RowBuffer(rowIdWordCount, memory);
+    return new RowBuffer(rowIdWordCount, columns, memory);
+  }
+
+  /** Records that later chunks have the types with bits in mask. Thread-safe. */
+  public void recordTypes(int mask) {
+    typeMask.accumulateAndGet(mask, (first, second) -> first | second);
   }
 
   /** Returns sortKeys followed by bodyHashes, for a later {@link #addChunk}. Thread-safe. */
@@ -129,6 +139,7 @@ public final class Memtable {
     chunks[chunkCount] = rows;
     chunkKeys[chunkCount] = keys;
     idWordCount = Math.max(idWordCount, rows.getIdWordCount());
+    declaredColumns = declaredColumns.union(rows.getDeclaredColumns());
     while (3L * (identityCount + rows.getRowCount()) > 2L * slots.length) {
       slots = Slots.growTable(slots);
     }
@@ -193,7 +204,7 @@ public final class Memtable {
         chunks,
         chunkKeys,
         runs.createView(),
-        idWordCount,
+        new MemtableView.Layout(idWordCount, declaredColumns, typeMask.get()),
         new MemtableView.Totals(
             chunkCount,
             rowCount,

@@ -21,14 +21,21 @@ final class MemtableScan implements Scan {
 
   private final Dictionary dictionary;
   private final RowBuffer[] chunks;
+  private final int typeMask;
   private final int sectionId;
   private final long advertiser;
   private final RowSelection selection;
   private final int[] references;
 
-  MemtableScan(Dictionary dictionary, RowBuffer[] chunks, int sectionId, RowSelection selection) {
+  MemtableScan(
+      Dictionary dictionary,
+      RowBuffer[] chunks,
+      int typeMask,
+      int sectionId,
+      RowSelection selection) {
     this.dictionary = dictionary;
     this.chunks = chunks;
+    this.typeMask = typeMask;
     this.sectionId = sectionId;
     this.selection = selection;
     advertiser = Sections.getAdvertiser(dictionary, sectionId);
@@ -48,6 +55,11 @@ final class MemtableScan implements Scan {
   @Override
   public int getRowCount() {
     return selection.getRowCount();
+  }
+
+  @Override
+  public int getTypeMask() {
+    return typeMask;
   }
 
   @Override
@@ -97,7 +109,7 @@ final class MemtableScan implements Scan {
       part.addRow(references[row], timeMs);
     }
     return partsByEndMs.values().stream()
-        .<Scan>map(rows -> new MemtableScan(dictionary, chunks, sectionId, rows))
+        .<Scan>map(rows -> new MemtableScan(dictionary, chunks, typeMask, sectionId, rows))
         .toList();
   }
 
@@ -126,7 +138,7 @@ final class MemtableScan implements Scan {
   @Override
   public void readTypeCodes(ReadBuffers buffers, int startRow, int rowCount, int[] target) {
     for (int index = 0; index < rowCount; index++) {
-      target[index] = (int) readWord(startRow + index, RowBuffer.HEADER_WORD) & RowBuffer.TYPE_MASK;
+      target[index] = RowBuffer.decodeType(readWord(startRow + index, RowBuffer.HEADER_WORD));
     }
   }
 
@@ -135,15 +147,18 @@ final class MemtableScan implements Scan {
       ReadBuffers buffers, Measure measure, int startRow, int rowCount, long[] target) {
     int typeCode = measure.getTypeCode();
     if (typeCode >= 0) {
-      readWords(RowBuffer.HEADER_WORD, startRow, rowCount, target);
+      for (int index = 0; index < rowCount; index++) {
+        target[index] = RowBuffer.decodeType(readWord(startRow + index, RowBuffer.HEADER_WORD));
+      }
       Measures.convertTypesToCounts(target, rowCount, typeCode);
       return 1;
     }
-    readWords(
-        measure == Measure.COST_MICROS ? RowBuffer.COST_WORD : RowBuffer.REVENUE_WORD,
-        startRow,
-        rowCount,
-        target);
+    for (int index = 0; index < rowCount; index++) {
+      int reference = references[startRow + index];
+      RowBuffer chunk = Memtable.getChunk(chunks, reference);
+      int word = chunk.findAmountWord(measure);
+      target[index] = word < 0 ? 0 : chunk.getWord(Memtable.getChunkRow(reference), word);
+    }
     long magnitudes = 0;
     for (int index = 0; index < rowCount; index++) {
       magnitudes |= target[index] < 0 ? -target[index] : target[index];

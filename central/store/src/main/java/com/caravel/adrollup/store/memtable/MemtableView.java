@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.memtable;
 
+import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
@@ -22,11 +23,14 @@ public final class MemtableView {
   /** The counts of all rows, and inclusive bounds of their times. */
   record Totals(int chunkCount, long rowCount, long eventCount, long minTimeMs, long maxTimeMs) {}
 
+  /** What the widest rows need, and a bit for the code of each type that rows may have. */
+  record Layout(int idWordCount, DeclaredColumns declaredColumns, int typeMask) {}
+
   private final Memtable memtable;
   private final RowBuffer[] chunks;
   private final LongBuffer[] chunkKeys;
   private final SectionRuns.View sections;
-  private final int idWordCount;
+  private final Layout layout;
   private final Totals totals;
 
   MemtableView(
@@ -34,13 +38,13 @@ public final class MemtableView {
       RowBuffer[] chunks,
       LongBuffer[] chunkKeys,
       SectionRuns.View sections,
-      int idWordCount,
+      Layout layout,
       Totals totals) {
     this.memtable = memtable;
     this.chunks = chunks;
     this.chunkKeys = chunkKeys;
     this.sections = sections;
-    this.idWordCount = idWordCount;
+    this.layout = layout;
     this.totals = totals;
   }
 
@@ -78,7 +82,8 @@ public final class MemtableView {
       if (Sections.getEventWeight(sectionId) != 0) {
         RowSelection selection = selectRows(sectionId, request.fromMs(), request.toMs(), false);
         if (selection.getRowCount() > 0) {
-          target.add(new MemtableScan(getDictionary(), chunks, sectionId, selection));
+          target.add(
+              new MemtableScan(getDictionary(), chunks, layout.typeMask(), sectionId, selection));
         }
       }
     }
@@ -174,7 +179,12 @@ public final class MemtableView {
         });
     if (selection.getRowCount() > 0) {
       target.add(
-          new MemtableScan(getDictionary(), chunks, Sections.negateSection(sectionId), selection));
+          new MemtableScan(
+              getDictionary(),
+              chunks,
+              layout.typeMask(),
+              Sections.negateSection(sectionId),
+              selection));
     }
   }
 
@@ -212,8 +222,7 @@ public final class MemtableView {
     if (Sections.isSuperseded(sectionId)) {
       sortBodies(sortKeys, references, selection.getRowCount());
     }
-    SortedRows rows =
-        new SortedMemtableRows(getDictionary(), chunks, idWordCount, sortKeys, references);
+    SortedRows rows = new SortedMemtableRows(getDictionary(), chunks, layout, sortKeys, references);
     return new RowRun(rows, sectionId, 0, selection.getRowCount());
   }
 

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.memtable;
 
+import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.SortedRows;
@@ -8,19 +9,19 @@ import com.caravel.adrollup.store.row.SortedRows;
 final class SortedMemtableRows implements SortedRows {
   private final Dictionary dictionary;
   private final RowBuffer[] chunks;
-  private final int idWordCount;
+  private final MemtableView.Layout layout;
   private final long[] sortKeys;
   private final int[] references;
 
   SortedMemtableRows(
       Dictionary dictionary,
       RowBuffer[] chunks,
-      int idWordCount,
+      MemtableView.Layout layout,
       long[] sortKeys,
       int[] references) {
     this.dictionary = dictionary;
     this.chunks = chunks;
-    this.idWordCount = idWordCount;
+    this.layout = layout;
     this.sortKeys = sortKeys;
     this.references = references;
   }
@@ -32,7 +33,12 @@ final class SortedMemtableRows implements SortedRows {
 
   @Override
   public int getIdWordCount() {
-    return idWordCount;
+    return layout.idWordCount();
+  }
+
+  @Override
+  public DeclaredColumns getDeclaredColumns() {
+    return layout.declaredColumns();
   }
 
   @Override
@@ -71,15 +77,13 @@ final class SortedMemtableRows implements SortedRows {
     }
   }
 
-  /** Loads both ends of each row, with overlapping cache misses. Overwrites scratch. */
+  /** Loads each cache line of each row, with overlapping cache misses. Overwrites scratch. */
   private void prefetchRows(int startRow, int count, RowBuffer scratch) {
     long sum = 0;
     for (int row = startRow; row < startRow + count; row++) {
       RowBuffer chunk = Memtable.getChunk(chunks, references[row]);
       int chunkRow = Memtable.getChunkRow(references[row]);
-      sum +=
-          chunk.getWord(chunkRow, 0)
-              + chunk.getWord(chunkRow, RowBuffer.FIRST_ID_WORD + chunk.getIdWordCount() - 1);
+      sum += chunk.loadRow(chunkRow);
     }
     if (count > 0) {
       scratch.setWord(0, 0, sum);

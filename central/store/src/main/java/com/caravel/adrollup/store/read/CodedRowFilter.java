@@ -6,6 +6,7 @@ import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowCodec;
 import java.util.Arrays;
+import java.util.List;
 
 /** Applies a {@link RowFilter} to the rows of one dictionary, testing each tuple once. */
 final class CodedRowFilter {
@@ -15,11 +16,13 @@ final class CodedRowFilter {
 
   private final RowFilter filter;
   private final Dictionary dictionary;
-  private final byte[][] resultsByGroup = new byte[DimensionGroup.COUNT][0];
+  private final byte[][] resultsByGroup = new byte[DimensionGroup.MAX_COUNT][0];
+  private final List<DimensionGroup> groups;
 
   CodedRowFilter(RowFilter filter, Dictionary dictionary) {
     this.filter = filter;
     this.dictionary = dictionary;
+    groups = filter.getGroups();
   }
 
   Dictionary getDictionary() {
@@ -27,8 +30,8 @@ final class CodedRowFilter {
   }
 
   boolean acceptsRow(RowBuffer rows, int row, long advertiser) {
-    for (int groupIndex = 0; groupIndex < resultsByGroup.length; groupIndex++) {
-      if (!acceptsTuple(groupIndex, rows.getTupleCode(row, groupIndex))) {
+    for (DimensionGroup group : groups) {
+      if (!acceptsTuple(group.getIndex(), rows.getTupleCode(row, group.getIndex()))) {
         return false;
       }
     }
@@ -41,7 +44,7 @@ final class CodedRowFilter {
     }
     byte[] results = resultsByGroup[groupIndex];
     if (results[code] == UNKNOWN) {
-      DimensionGroup group = DimensionGroup.ALL.get(groupIndex);
+      DimensionGroup group = DimensionGroup.ofIndex(groupIndex);
       results[code] =
           filter.acceptsTuple(group, dictionary.getGroup(group).getTuple(code))
               ? ACCEPTED

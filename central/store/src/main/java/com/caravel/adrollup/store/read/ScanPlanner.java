@@ -36,6 +36,10 @@ final class ScanPlanner {
   private final int dimensionMask;
   private final Retention retention;
   private final boolean mayMixTypes;
+
+  /** False if only raw rows have the detail that the request needs. */
+  private final boolean mayReadSums;
+
   private final Function<StoreDictionary, Optional<Translation>> translations;
   private final ReadBuffers buffers = new ReadBuffers();
   private final List<Scan> scans = new ArrayList<>();
@@ -47,7 +51,9 @@ final class ScanPlanner {
     translations = translator.prepareRequest(request);
     this.retention = retention;
     this.request = request;
-    mayMixTypes = request.detail() == ScanRequest.Detail.SUMS;
+    mayReadSums =
+        request.detail() != ScanRequest.Detail.EVENTS && !request.readsDeclaredDimensions();
+    mayMixTypes = mayReadSums && request.detail() == ScanRequest.Detail.SUMS;
     dimensionMask =
         DimensionMask.createMask(request.dimensions())
             | DimensionMask.createMask(request.condition().getDimensions());
@@ -178,8 +184,7 @@ final class ScanPlanner {
       return;
     }
     List<TimeRange> rawRanges =
-        partition.rollups() instanceof CubeFile cube
-                && request.detail() != ScanRequest.Detail.EVENTS
+        partition.rollups() instanceof CubeFile cube && mayReadSums
             ? day.cubes()
                 .planSection(
                     translateCube(cube, partition.getDictionary()),

@@ -42,7 +42,8 @@ public final class ScanTranslator {
   /** Returns the function from a dictionary to the translation of its scans for request, if any. */
   Function<StoreDictionary, Optional<Translation>> prepareRequest(ScanRequest request) {
     UnionDictionary target = union;
-    if (target == null) {
+    // The union has no declared groups, whose values could crowd out its members.
+    if (target == null || request.readsDeclaredDimensions()) {
       return _ -> Optional.empty();
     }
     Set<DimensionGroup> laggingGroups = new TreeSet<>();

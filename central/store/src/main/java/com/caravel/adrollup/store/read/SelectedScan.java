@@ -109,6 +109,11 @@ record SelectedScan(
   }
 
   @Override
+  public int getTypeMask() {
+    return source.getTypeMask();
+  }
+
+  @Override
   public boolean isRollup() {
     return false;
   }

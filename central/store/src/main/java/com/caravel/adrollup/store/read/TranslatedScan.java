@@ -51,6 +51,11 @@ record TranslatedScan(Scan source, Translation translation) implements Scan {
   }
 
   @Override
+  public int getTypeMask() {
+    return source.getTypeMask();
+  }
+
+  @Override
   public boolean isRollup() {
     return source.isRollup();
   }

@@ -1,8 +1,10 @@
 package com.caravel.adrollup.store.row;
 
+import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.GroupDictionary;
 import java.nio.charset.StandardCharsets;
@@ -11,7 +13,8 @@ import java.util.stream.IntStream;
 
 /**
  * Computes 64-bit hashes of rows, which do not depend on dictionary codes. A body hash covers every
- * field but the time of saving.
+ * field but the time of saving. A declared field with its default adds nothing, so declaring one
+ * changes no hash.
  */
 public final class BodyHasher {
   private BodyHasher() {}
@@ -24,6 +27,9 @@ public final class BodyHasher {
     }
     addHeadersAndAmounts(rows, hashes);
     addReasons(rows, dictionary, hashes);
+    if (!rows.getDeclaredColumns().isEmpty()) {
+      addStoredDeclaredValues(rows, dictionary, hashes);
+    }
   }
 
   /**
@@ -35,7 +41,7 @@ public final class BodyHasher {
     return isSuperseded ? addField(term, -1) : term;
   }
 
-  /** The last step of {@link #hashRows}, which changes only the hashes of rows with a reason. */
+  /** The third step of {@link #hashRows}, which changes only the hashes of rows with a reason. */
   public static void addReasons(RowBuffer rows, Dictionary dictionary, long[] hashes) {
     IntToLongFunction reasonHashes = dictionary.getReasons().getTupleHashes();
     for (int row = 0; row < rows.getRowCount(); row++) {
@@ -58,8 +64,9 @@ public final class BodyHasher {
     for (int row = 0; row < hashes.length; row++) {
       hashes[row] = rows.computeIdentityHash(row, advertisers[row]);
     }
-    addTupleHashes(
-        batch, 0, hashTuples(batch), IntStream.range(0, hashes.length).toArray(), hashes);
+    long[][] tupleHashes = hashTuples(batch);
+    int[] targetRows = IntStream.range(0, hashes.length).toArray();
+    addTupleHashes(batch, 0, tupleHashes, targetRows, hashes);
     addHeadersAndAmounts(rows, hashes);
     for (int row = 0; batch.hasReasons() && row < hashes.length; row++) {
       byte[] reason = batch.getReason(row).getBytes(StandardCharsets.UTF_8);
@@ -67,13 +74,14 @@ public final class BodyHasher {
         hashes[row] = addField(hashes[row], GroupDictionary.hashTuple(reason));
       }
     }
+    addDeclaredValues(batch, 0, tupleHashes, targetRows, hashes);
     return hashes;
   }
 
   /** Returns, for each group index, the hash of each of the batch's tuples. */
   public static long[][] hashTuples(EventBatch batch) {
-    long[][] tupleHashes = new long[DimensionGroup.COUNT][];
-    for (DimensionGroup group : DimensionGroup.ALL) {
+    long[][] tupleHashes = new long[batch.listGroups().size()][];
+    for (DimensionGroup group : batch.listGroups()) {
       tupleHashes[group.getIndex()] = GroupDictionary.hashTuples(batch.getTuples(group));
     }
     return tupleHashes;
@@ -96,6 +104,72 @@ public final class BodyHasher {
       hash = RowBuffer.mixHash(hash, tupleHashes[2][geoCodes[row]]);
       hashes[targetRows[index]] = RowBuffer.mixHash(hash, tupleHashes[3][clientCodes[row]]);
     }
+  }
+
+  /** The last step of {@link #hashRows}, with the arguments of {@link #addTupleHashes}. */
+  public static void addDeclaredValues(
+      EventBatch batch, int startRow, long[][] tupleHashes, int[] targetRows, long[] hashes) {
+    DeclaredColumns columns = batch.getDeclaredColumns();
+    if (columns.isEmpty()) {
+      return;
+    }
+    long[] termSums = new long[targetRows.length];
+    for (DimensionGroup group : columns.listGroups()) {
+      int[] codes = batch.getCodes(group);
+      long[] terms = new long[tupleHashes[group.getIndex()].length];
+      for (int code = 1; code < terms.length; code++) {
+        terms[code] = computeTerm(group.getIndex(), tupleHashes[group.getIndex()][code]);
+      }
+      for (int index = 0; index < termSums.length; index++) {
+        termSums[index] += terms[codes[startRow + index]];
+      }
+    }
+    for (Measure amount : columns.listAmounts()) {
+      long[] values = batch.getAmounts(amount);
+      for (int index = 0; index < termSums.length; index++) {
+        termSums[index] += computeAmountTerm(amount, values[startRow + index]);
+      }
+    }
+    for (int index = 0; index < termSums.length; index++) {
+      hashes[targetRows[index]] = addTerms(hashes[targetRows[index]], termSums[index]);
+    }
+  }
+
+  private static void addStoredDeclaredValues(
+      RowBuffer rows, Dictionary dictionary, long[] hashes) {
+    long[] termSums = new long[rows.getRowCount()];
+    long[] values = new long[termSums.length];
+    for (DimensionGroup group : rows.getDeclaredColumns().listGroups()) {
+      IntToLongFunction tupleHashes = dictionary.getGroup(group).getTupleHashes();
+      rows.readCodes(group, values, 0);
+      for (int row = 0; row < termSums.length; row++) {
+        long term = computeTerm(group.getIndex(), tupleHashes.applyAsLong((int) values[row]));
+        termSums[row] += values[row] == 0 ? 0 : term;
+      }
+    }
+    for (Measure amount : rows.getDeclaredColumns().listAmounts()) {
+      rows.readColumn(rows.findAmountWord(amount), 0, values.length, values, 0);
+      for (int row = 0; row < termSums.length; row++) {
+        termSums[row] += computeAmountTerm(amount, values[row]);
+      }
+    }
+    for (int row = 0; row < termSums.length; row++) {
+      hashes[row] = addTerms(hashes[row], termSums[row]);
+    }
+  }
+
+  /** Terms are added up, so each depends on its field's number, and not on which others exist. */
+  private static long computeTerm(int fieldNumber, long value) {
+    return addField(RowBuffer.mixHash(fieldNumber, -1), value);
+  }
+
+  private static long computeAmountTerm(Measure amount, long value) {
+    long term = computeTerm(-amount.getAmountNumber(), value);
+    return value == 0 ? 0 : term;
+  }
+
+  private static long addTerms(long hash, long termSum) {
+    return termSum == 0 ? hash : addField(hash, termSum);
   }
 
   private static void addStoredTupleHashes(

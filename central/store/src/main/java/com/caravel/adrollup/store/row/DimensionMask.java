@@ -5,7 +5,10 @@ import com.caravel.adrollup.model.event.DimensionGroup;
 import java.util.Collection;
 import java.util.List;
 
-/** Sets of dimensions as 16-bit masks, which rollup files store. ADVERTISER is never a member. */
+/**
+ * Sets of dimensions as 16-bit masks, which rollup files store. ADVERTISER and declared dimensions
+ * are never members.
+ */
 public final class DimensionMask {
   public static final int BIT_COUNT = 16;
 
@@ -33,7 +36,7 @@ public final class DimensionMask {
   }
 
   private static int getBit(Dimension dimension) {
-    return dimension == Dimension.ADVERTISER
+    return dimension == Dimension.ADVERTISER || dimension.isDeclared()
         ? 0
         : 1 << (BITS_PER_GROUP * dimension.getGroup().getIndex() + dimension.getIndexInGroup());
   }

@@ -1,10 +1,12 @@
 package com.caravel.adrollup.store.row;
 
+import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.batch.EventBatchBuilder;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.IdentityHash;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.column.LittleEndian;
 import com.caravel.adrollup.store.dictionary.Dictionary;
@@ -27,8 +29,8 @@ public final class RowCodec {
   }
 
   /**
-   * Encodes row (startRow + i) of batch as row targetRows[i] of target, which must be zeroed.
-   * Leaves out the reasons.
+   * Encodes row (startRow + i) of batch as row targetRows[i] of target, which must be zeroed and
+   * have the batch's declared columns. Leaves out the reasons.
    *
    * @param storeCodes for each group index, the store's code of each of the batch's tuple codes
    */
@@ -57,16 +59,20 @@ public final class RowCodec {
           storeCodes[2][geoCodes[batchRow]],
           storeCodes[3][clientCodes[batchRow]]);
     }
+    if (!batch.getDeclaredColumns().isEmpty()) {
+      encodeDeclaredValues(batch, startRow, storeCodes, targetRows, target);
+    }
   }
 
   /** Encodes all rows of batch in their order, with 0 for every tuple code. */
   public static RowBuffer encodeWithoutTuples(EventBatch batch) {
     int rowCount = batch.getRowCount();
     int[][] codes =
-        DimensionGroup.ALL.stream()
+        batch.listGroups().stream()
             .map(group -> new int[batch.getTuples(group).getTupleCount()])
             .toArray(int[][]::new);
-    RowBuffer rows = new RowBuffer(countIdWords(batch, 0, rowCount), rowCount);
+    RowBuffer rows =
+        new RowBuffer(countIdWords(batch, 0, rowCount), batch.getDeclaredColumns(), rowCount);
     rows.setRowCount(rowCount);
     encodeRows(batch, 0, codes, IntStream.range(0, rowCount).toArray(), rows);
     return rows;
@@ -80,6 +86,16 @@ public final class RowCodec {
     for (DimensionGroup group : DimensionGroup.ALL) {
       byte[] tuple = dictionary.getGroup(group).getTuple(rows.getTupleCode(row, group.getIndex()));
       target.setTuple(group, tuple, 0, tuple.length);
+    }
+    for (DimensionGroup group : rows.getDeclaredColumns().listGroups()) {
+      int code = rows.getTupleCode(row, group.getIndex());
+      if (code != 0) {
+        byte[] tuple = dictionary.getGroup(group).getTuple(code);
+        target.setValue(group, tuple, 0, tuple.length);
+      }
+    }
+    for (Measure amount : rows.getDeclaredColumns().listAmounts()) {
+      target.setAmount(amount, rows.getWord(row, rows.findAmountWord(amount)));
     }
     target.setReason(dictionary.getReason(rows.getReasonCode(row)));
     target.setSavedAtMs(rows.getSavedAtMs(row));
@@ -127,10 +143,14 @@ public final class RowCodec {
     for (int row = startRow; row < rows.getRowCount(); row++) {
       rows.setReasonCode(row, target.internReason(source.getReason(rows.getReasonCode(row))));
     }
-    for (DimensionGroup group : DimensionGroup.ALL) {
+    for (DimensionGroup group :
+        DimensionGroup.listWithDeclared(rows.getDeclaredColumns().groupCount())) {
       for (int row = startRow; row < rows.getRowCount(); row++) {
-        byte[] tuple = source.getGroup(group).getTuple(rows.getTupleCode(row, group.getIndex()));
-        rows.setTupleCode(row, group.getIndex(), target.getGroup(group).internTuple(tuple));
+        int code = rows.getTupleCode(row, group.getIndex());
+        if (code != 0 || !group.isDeclared()) {
+          byte[] tuple = source.getGroup(group).getTuple(code);
+          rows.setTupleCode(row, group.getIndex(), target.requireGroup(group).internTuple(tuple));
+        }
       }
     }
   }
@@ -146,6 +166,25 @@ public final class RowCodec {
             advertiser, rows.getTypeCode(row), rows.getTimeMs(row), id, 0, id.length));
   }
 
+  /** Goes row by row, because the target rows are scattered and span several cache lines each. */
+  private static void encodeDeclaredValues(
+      EventBatch batch, int startRow, int[][] storeCodes, int[] targetRows, RowBuffer target) {
+    DeclaredColumns columns = batch.getDeclaredColumns();
+    int[][] codes = batch.listGroups().stream().map(batch::getCodes).toArray(int[][]::new);
+    long[][] amounts = columns.listAmounts().stream().map(batch::getAmounts).toArray(long[][]::new);
+    int[] amountWords = columns.listAmounts().stream().mapToInt(target::findAmountWord).toArray();
+    for (int index = 0; index < targetRows.length; index++) {
+      int batchRow = startRow + index;
+      for (int groupIndex = DimensionGroup.COUNT; groupIndex < codes.length; groupIndex++) {
+        target.setTupleCode(
+            targetRows[index], groupIndex, storeCodes[groupIndex][codes[groupIndex][batchRow]]);
+      }
+      for (int amountIndex = 0; amountIndex < amounts.length; amountIndex++) {
+        target.setWord(targetRows[index], amountWords[amountIndex], amounts[amountIndex][batchRow]);
+      }
+    }
+  }
+
   private static void encodeHeadersAndIds(
       EventBatch batch, int startRow, int[] targetRows, RowBuffer rows) {
     byte[] idBytes = batch.getIdBytes();
@@ -158,8 +197,8 @@ public final class RowCodec {
       int row = targetRows[index];
       int position = idOffsets[batchRow] + 1;
       int end = idOffsets[batchRow + 1];
-      int header =
-          typeCodes[batchRow]
+      long header =
+          RowBuffer.encodeType(typeCodes[batchRow])
               | (idBytes[position - 1] << RowBuffer.TYPE_BITS)
               | ((end - position) << RowBuffer.ID_LENGTH_SHIFT)
               | ((voidFlags[batchRow] ? 1 : 0) << RowBuffer.VOID_SHIFT)

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.row;
 
+import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.store.column.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,6 +47,12 @@ public record RowRun(SortedRows source, int sectionId, int startRow, int endRow)
 
   public static int getMaxIdWordCount(List<RowRun> runs) {
     return runs.stream().mapToInt(run -> run.source.getIdWordCount()).max().orElse(1);
+  }
+
+  public static DeclaredColumns getDeclaredColumns(List<RowRun> runs) {
+    return runs.stream()
+        .map(run -> run.source.getDeclaredColumns())
+        .reduce(DeclaredColumns.NONE, DeclaredColumns::union);
   }
 
   /**

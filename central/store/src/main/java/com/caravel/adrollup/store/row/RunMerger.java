@@ -29,7 +29,11 @@ final class RunMerger {
 
     Cursor(RowRun run, int idWordCount) {
       this.run = run;
-      rows = new RowBuffer(idWordCount, Math.min(run.getRowCount(), Table.BLOCK_ROW_COUNT));
+      rows =
+          new RowBuffer(
+              idWordCount,
+              run.source().getDeclaredColumns(),
+              Math.min(run.getRowCount(), Table.BLOCK_ROW_COUNT));
       bodyHashes = new long[ordersBodies ? Math.min(run.getRowCount(), Table.BLOCK_ROW_COUNT) : 0];
       nextSourceRow = run.startRow();
     }

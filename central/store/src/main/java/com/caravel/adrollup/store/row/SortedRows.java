@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.row;
 
+import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 
 /** Random access to rows whose sort keys ascend within each section. Not thread-safe. */
@@ -7,6 +8,9 @@ public interface SortedRows {
   Dictionary getDictionary();
 
   int getIdWordCount();
+
+  /** Returns the declared columns in which any row may have a value. */
+  DeclaredColumns getDeclaredColumns();
 
   long readTimeMs(int row);
 

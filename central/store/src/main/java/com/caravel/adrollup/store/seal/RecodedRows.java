@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.seal;
 
+import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.dictionary.Dictionary;
@@ -43,6 +44,11 @@ final class RecodedRows implements SortedRows {
   }
 
   @Override
+  public DeclaredColumns getDeclaredColumns() {
+    return source.getDeclaredColumns();
+  }
+
+  @Override
   public boolean hasBodyOrder() {
     return source.hasBodyOrder();
   }
@@ -69,7 +75,14 @@ final class RecodedRows implements SortedRows {
           translateCode(target, row, 3));
       if (target.getReasonCode(row) != 0) {
         target.setReasonCode(
-            row, translations[DimensionGroup.COUNT].get(target.getReasonCode(row) - 1) + 1);
+            row, translations[Dictionary.REASON_PART].get(target.getReasonCode(row) - 1) + 1);
+      }
+    }
+    for (DimensionGroup group : getDeclaredColumns().listGroups()) {
+      IntArray translation = translations[Dictionary.getPartIndex(group)];
+      for (int row = 0; row < count; row++) {
+        int code = target.getTupleCode(row, group.getIndex());
+        target.setTupleCode(row, group.getIndex(), code == 0 ? 0 : translation.get(code));
       }
     }
   }

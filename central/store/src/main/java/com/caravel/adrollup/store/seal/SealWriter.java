@@ -29,7 +29,6 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Rewrites a day's segments as a sealed day: a dictionary of exactly their tuples, segments that
@@ -54,8 +53,7 @@ public final class SealWriter {
     directory = cubes.directory();
     for (Segment input : inputs) {
       usedCodesByDictionary.computeIfAbsent(
-          input.getDictionary(),
-          _ -> Stream.generate(BitSet::new).limit(Dictionary.PART_COUNT).toList());
+          input.getDictionary(), _ -> Dictionary.createCodeSets());
     }
   }
 
@@ -196,7 +194,7 @@ public final class SealWriter {
             new RecodedRows(
                 runs.getFirst().source(),
                 merged.file().dictionary(),
-                IntStream.range(0, Dictionary.PART_COUNT)
+                IntStream.range(0, Dictionary.MAX_PART_COUNT)
                     .mapToObj(partIndex -> merged.getTranslation(sourceIndex, partIndex))
                     .toArray(IntArray[]::new));
         runs.forEach(run -> result.add(rows.recodeRun(run)));

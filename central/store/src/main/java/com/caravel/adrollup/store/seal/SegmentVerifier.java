@@ -2,12 +2,14 @@ package com.caravel.adrollup.store.seal;
 
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;
+import com.caravel.adrollup.store.segment.BodyLayout;
 import com.caravel.adrollup.store.segment.IdentityFilter;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.segment.SegmentMetadata;
@@ -53,6 +55,9 @@ final class SegmentVerifier {
       endRow = run.endRow();
     }
     checkCondition(endRow == metadata.rows().rowCount(), "row count");
+    checkCondition(
+        metadata.bodyLayout() == null || metadata.bodyLayout() == BodyLayout.readLayout(segment),
+        "body layout");
     checkCondition(eventCount == metadata.eventCount(), "event count");
     checkCondition(retractionCount == metadata.retractionCount(), "retraction count");
     checkCondition(digests.getDigests().equals(metadata.digests()), "digest");
@@ -98,6 +103,8 @@ final class SegmentVerifier {
       long key = RowBuffer.createSortKey(block.getTimeMs(row), hashes[row]);
       checkCondition(key >= previousKey, "row order");
       previousKey = key;
+      int typeMask = EventType.BUILT_IN_MASK | metadata.declared().typeMask();
+      checkCondition(((typeMask >> block.getTypeCode(row)) & 1) != 0, "set of types");
 
       checkCondition(
           block.getSavedAtMs(row) <= metadata.maxSavedAtMs()

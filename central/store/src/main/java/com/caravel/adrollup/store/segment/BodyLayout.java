@@ -8,8 +8,8 @@ import com.caravel.adrollup.store.row.Sections;
 
 /**
  * How the superseded rows of one sort key can be searched. A faulty sender can give an identity
- * millions of them. The file does not record the layout: its writer knows it, and any other reader
- * finds it by one pass over the superseded rows.
+ * millions of them. If the footer does not have the layout, a reader finds it by one pass over the
+ * superseded rows.
  */
 public enum BodyLayout {
   /** They must all be read, as in some segments of releases up to 0.3.0. */
@@ -19,7 +19,8 @@ public enum BodyLayout {
   /** They ascend by body hash, and the segment's filter has these hashes too. */
   INDEXED;
 
-  static BodyLayout readLayout(Segment segment) {
+  /** Determines the layout from the rows. */
+  public static BodyLayout readLayout(Segment segment) {
     IdentityFilter filter = segment.openFilter();
     boolean isInFilter = true;
     RowBuffer rows = new RowBuffer(segment.getIdWordCount(), 0);

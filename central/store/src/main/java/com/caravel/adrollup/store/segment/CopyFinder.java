@@ -1,6 +1,8 @@
 package com.caravel.adrollup.store.segment;
 
+import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.row.BodyHasher;
@@ -40,6 +42,7 @@ public final class CopyFinder {
   CopyFinder(
       EventTable source,
       SegmentMetadata metadata,
+      DeclaredColumns declaredColumns,
       ReadBuffers buffers,
       long advertiser,
       int startRow,
@@ -50,7 +53,7 @@ public final class CopyFinder {
     this.startRow = startRow;
     this.endRow = endRow;
     this.metadata = metadata;
-    stored = new RowBuffer(metadata.getIdWordCount(), 1);
+    stored = new RowBuffer(metadata.getIdWordCount(), declaredColumns, 1);
     stored.setRowCount(1);
   }
 
@@ -197,7 +200,8 @@ public final class CopyFinder {
     stored.setWord(
         0,
         RowBuffer.HEADER_WORD,
-        (readValue(Columns.HEADER, row) << RowBuffer.TYPE_BITS) | readValue(Columns.TYPE, row));
+        (readValue(Columns.HEADER, row) << RowBuffer.TYPE_BITS)
+            | RowBuffer.encodeType((int) readValue(Columns.TYPE, row)));
     for (int index = 0; index < stored.getIdWordCount(); index++) {
       stored.setWord(
           0,
@@ -220,6 +224,13 @@ public final class CopyFinder {
     stored.setWord(0, RowBuffer.REVENUE_WORD, readValue(Columns.REVENUE, row));
     for (int groupIndex = 0; groupIndex < DimensionGroup.COUNT; groupIndex++) {
       stored.setTupleCode(0, groupIndex, (int) readValue(Columns.FIRST_CODE + groupIndex, row));
+    }
+    int column = source.declared().firstColumn();
+    for (DimensionGroup group : source.declared().groups()) {
+      stored.setTupleCode(0, group.getIndex(), (int) readValue(column++, row));
+    }
+    for (Measure amount : source.declared().measures()) {
+      stored.setWord(0, stored.findAmountWord(amount), readValue(column++, row));
     }
   }
 

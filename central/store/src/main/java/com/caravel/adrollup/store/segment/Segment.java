@@ -1,7 +1,10 @@
 package com.caravel.adrollup.store.segment;
 
+import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.RowDigest;
@@ -21,8 +24,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +46,7 @@ public final class Segment {
   private final SegmentMetadata metadata;
   private final EventTable rows;
   private final Table sections;
+  private final DeclaredColumns declaredColumns;
   private @Nullable BodyLayout bodyLayout;
   private volatile @Nullable SavedTimeIndex savedTimeIndex;
 
@@ -55,7 +60,10 @@ public final class Segment {
             dictionary,
             false,
             metadata.minTimeMs(),
-            metadata.maxTimeMs());
+            metadata.maxTimeMs(),
+            metadata.declared());
+    declaredColumns = metadata.declared().toRowColumns();
+    bodyLayout = metadata.bodyLayout();
     sections = Table.openDirectory(file.getSource(), metadata.sections());
     // Lookups and plans read the block index, the sections and the filter.
     file.markHotIfOpen(rows.table().getIndexOffset(), metadata.maxTimeMs());
@@ -114,7 +122,7 @@ public final class Segment {
             metadata.filterChecksumOffset());
   }
 
-  /** The first call may read all superseded rows, unless they are archived. */
+  /** Unless the footer has the layout, the first call reads all superseded rows that are local. */
   public synchronized BodyLayout getBodyLayout() {
     if (bodyLayout == null) {
       bodyLayout = isArchived() ? BodyLayout.UNORDERED : BodyLayout.readLayout(this);
@@ -136,8 +144,18 @@ public final class Segment {
     return new SortedSegmentRows(this, rows, buffers);
   }
 
-  synchronized void setBodyLayout(BodyLayout layout) {
-    bodyLayout = layout;
+  /** Returns the built-in measures, and the declared ones that rows may have, ascending. */
+  public SortedSet<Measure> getMeasures() {
+    SortedSet<Measure> measures = new TreeSet<>(Measure.BUILT_IN);
+    measures.addAll(metadata.declared().measures());
+    IntStream.range(0, EventType.MAX_COUNT)
+        .filter(code -> ((metadata.declared().typeMask() >> code) & 1) != 0)
+        .forEach(code -> measures.add(Measure.ofCount(EventType.fromCode(code))));
+    return measures;
+  }
+
+  DeclaredColumns getDeclaredColumns() {
+    return declaredColumns;
   }
 
   /** Returns whether reading rows may wait for the archive. Sections are always local. */
@@ -169,16 +187,18 @@ public final class Segment {
 
   /** Returns, for each part of the dictionary, the tuple codes that the rows use. */
   public List<BitSet> findUsedCodes() {
-    List<BitSet> usedCodes = Stream.generate(BitSet::new).limit(Dictionary.PART_COUNT).toList();
+    List<BitSet> usedCodes = Dictionary.createCodeSets();
     Table table = rows.table();
     ReadBuffers buffers = new ReadBuffers();
     int[] codes = new int[Table.BLOCK_ROW_COUNT];
     long[] headers = new long[Table.BLOCK_ROW_COUNT];
+    List<DimensionGroup> groups = new ArrayList<>(DimensionGroup.ALL);
+    groups.addAll(metadata.declared().groups());
     for (int start = 0; start < table.getRowCount(); start += codes.length) {
       int count = Math.min(codes.length, table.getRowCount() - start);
-      for (int groupIndex = 0; groupIndex < DimensionGroup.COUNT; groupIndex++) {
-        table.readInts(buffers, Columns.FIRST_CODE + groupIndex, start, count, codes);
-        BitSet used = usedCodes.get(groupIndex);
+      for (DimensionGroup group : groups) {
+        table.readInts(buffers, rows.findCodeColumn(group), start, count, codes);
+        BitSet used = usedCodes.get(Dictionary.getPartIndex(group));
         for (int row = 0; row < count; row++) {
           used.set(codes[row]);
         }
@@ -187,7 +207,7 @@ public final class Segment {
       for (int row = 0; row < count; row++) {
         int reasonCode = (int) (headers[row] >>> (Integer.SIZE - RowBuffer.TYPE_BITS));
         if (reasonCode > 0) {
-          usedCodes.getLast().set(reasonCode - 1);
+          usedCodes.get(Dictionary.REASON_PART).set(reasonCode - 1);
         }
       }
     }
@@ -283,6 +303,7 @@ public final class Segment {
             new CopyFinder(
                 rows,
                 metadata,
+                declaredColumns,
                 buffers,
                 advertiser,
                 getFirstRow(buffers, entry),

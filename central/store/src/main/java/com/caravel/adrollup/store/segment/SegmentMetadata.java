@@ -18,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  * @param archivedRows the row blocks, if release 0.1.0 has archived them. They then have negative
  *     offsets
  * @param savedTimeColumn the column of the times of saving, which follows the id's words; 0 before
- *     format version 3. Any further column follows it and is located by a field of its own
+ *     format version 3. The declared columns follow it
  * @param maxSavedAtMs the latest time of saving of any row
  * @param minSavedAtMs the earliest time of saving of any row; 0 before format version 4
  * @param supersededAdjustments added to digests, they give digests in which a superseded body
  *     counts like a winner; empty before format version 4
  * @param advertisers contains those of all rows; null before format version 4
+ * @param declared empty before format version 6
+ * @param bodyLayout null if it is unknown, as it always is before format version 6
  */
 public record SegmentMetadata(
     TableLocation rows,
@@ -42,9 +44,12 @@ public record SegmentMetadata(
     long maxSavedAtMs,
     long minSavedAtMs,
     List<HourDigest> supersededAdjustments,
-    @Nullable AdvertiserRange advertisers) {
+    @Nullable AdvertiserRange advertisers,
+    ColumnList declared,
+    @Nullable BodyLayout bodyLayout) {
   public SegmentMetadata {
     supersededAdjustments = Objects.requireNonNullElse(supersededAdjustments, List.of());
+    declared = Objects.requireNonNullElse(declared, ColumnList.EMPTY);
   }
 
   boolean hasSavedTimes() {

@@ -1,6 +1,9 @@
 package com.caravel.adrollup.store.segment;
 
+import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
@@ -38,6 +41,7 @@ public final class SegmentWriter {
   private final Dictionary dictionary;
   private final HashRange range;
   private final int idWordCount;
+  private final DeclaredColumns declaredColumns;
   private final boolean computesDigests;
   private final TableWriter table;
   private final RowBuffer block;
@@ -52,6 +56,7 @@ public final class SegmentWriter {
   private long maxTimeMs = Long.MIN_VALUE;
   private long maxSavedAtMs;
   private long minSavedAtMs = Long.MAX_VALUE;
+  private int typeMask;
   private long eventCount;
   private long retractionCount;
   private boolean hasBodyOrder = true;
@@ -64,9 +69,13 @@ public final class SegmentWriter {
     this.dictionary = dictionary;
     long maxRowCount = RowRun.countRows(runs);
     idWordCount = RowRun.getMaxIdWordCount(runs);
-    table = new TableWriter(getSavedTimeColumn() + 1, maxRowCount);
+    declaredColumns = RowRun.getDeclaredColumns(runs);
+    table =
+        new TableWriter(
+            getSavedTimeColumn() + 1 + declaredColumns.groupCount() + declaredColumns.amountCount(),
+            maxRowCount);
     hashes = new long[(int) Math.min(maxRowCount, Table.BLOCK_ROW_COUNT)];
-    block = new RowBuffer(idWordCount, hashes.length);
+    block = new RowBuffer(idWordCount, declaredColumns, hashes.length);
     // A child shard has half of its parent's rows.
     filter =
         new FilterBuilder(
@@ -88,13 +97,8 @@ public final class SegmentWriter {
     try (DataFileWriter file = new DataFileWriter(directory, Segment.EXTENSION)) {
       SegmentWriter writer = new SegmentWriter(dictionary, runs, knownDigests, HashRange.FULL);
       SegmentMetadata metadata = writer.writeBody(runs, file);
-      Segment segment =
-          Segment.open(
-              directory, file.finishFile(metadata, DataFile.MAX_FORMAT_VERSION), dictionary);
-      if (writer.hasBodyOrder) {
-        segment.setBodyLayout(BodyLayout.INDEXED);
-      }
-      return segment;
+      return Segment.open(
+          directory, file.finishFile(metadata, DataFile.MAX_FORMAT_VERSION), dictionary);
     }
   }
 
@@ -144,7 +148,13 @@ public final class SegmentWriter {
         maxSavedAtMs,
         minSavedAtMs,
         supersededAdjustments.getDigests(),
-        new AdvertiserRange(advertisers.getMin(), advertisers.getMax()));
+        new AdvertiserRange(advertisers.getMin(), advertisers.getMax()),
+        new ColumnList(
+            getSavedTimeColumn() + 1,
+            declaredColumns.listGroups(),
+            declaredColumns.listAmounts(),
+            typeMask & ~EventType.BUILT_IN_MASK),
+        hasBodyOrder ? BodyLayout.INDEXED : null);
   }
 
   private int getSavedTimeColumn() {
@@ -270,12 +280,10 @@ public final class SegmentWriter {
           table.getColumn(Columns.FIRST_ID_WORD + index),
           start);
     }
-    for (int groupIndex = 0; groupIndex < DimensionGroup.COUNT; groupIndex++) {
-      long[] codes = table.getColumn(Columns.FIRST_CODE + groupIndex);
-      for (int row = 0; row < count; row++) {
-        codes[start + row] = block.getTupleCode(row, groupIndex);
-      }
+    for (DimensionGroup group : DimensionGroup.ALL) {
+      block.readCodes(group, table.getColumn(Columns.FIRST_CODE + group.getIndex()), start);
     }
+    appendDeclaredValues(start);
     long[] typeCodes = table.getColumn(Columns.TYPE);
     long[] savedTimes = table.getColumn(getSavedTimeColumn());
     long[] headers = table.getColumn(Columns.HEADER);
@@ -285,8 +293,25 @@ public final class SegmentWriter {
       maxSavedAtMs = Math.max(maxSavedAtMs, block.getSavedAtMs(row));
       minSavedAtMs = Math.min(minSavedAtMs, block.getSavedAtMs(row));
       typeCodes[start + row] = block.getTypeCode(row);
-      headers[start + row] = block.getWord(row, RowBuffer.HEADER_WORD) >>> RowBuffer.TYPE_BITS;
+      typeMask |= 1 << block.getTypeCode(row);
+      headers[start + row] = block.getHeaderWithoutType(row);
     }
     table.commitRows(count);
+  }
+
+  private void appendDeclaredValues(int start) {
+    if (!declaredColumns.includes(block.getDeclaredColumns())) {
+      throw new IllegalStateException(
+          "Rows have %s, but their runs only %s"
+              .formatted(block.getDeclaredColumns(), declaredColumns));
+    }
+    int column = getSavedTimeColumn() + 1;
+    for (DimensionGroup group : declaredColumns.listGroups()) {
+      block.readCodes(group, table.getColumn(column++), start);
+    }
+    for (Measure amount : declaredColumns.listAmounts()) {
+      block.readColumn(
+          block.findAmountWord(amount), 0, block.getRowCount(), table.getColumn(column++), start);
+    }
   }
 }

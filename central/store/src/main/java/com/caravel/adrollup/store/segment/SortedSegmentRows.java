@@ -1,6 +1,8 @@
 package com.caravel.adrollup.store.segment;
 
+import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.dictionary.Dictionary;
@@ -39,6 +41,11 @@ final class SortedSegmentRows implements SortedRows {
   }
 
   @Override
+  public DeclaredColumns getDeclaredColumns() {
+    return segment.getDeclaredColumns();
+  }
+
+  @Override
   public boolean hasBodyOrder() {
     return segment.getBodyLayout() != BodyLayout.UNORDERED;
   }
@@ -61,6 +68,8 @@ final class SortedSegmentRows implements SortedRows {
       codes = new int[DimensionGroup.COUNT][];
       Arrays.setAll(codes, _ -> new int[words.length]);
     }
+    target.setRowCount(0);
+    target.addColumns(getDeclaredColumns());
     target.setRowCount(count);
     copyColumn(Columns.TIME, startRow, target, RowBuffer.TIME_WORD);
     copyColumn(Columns.COST, startRow, target, RowBuffer.COST_WORD);
@@ -68,6 +77,9 @@ final class SortedSegmentRows implements SortedRows {
     copyHeaders(startRow, target);
     copyCodes(startRow, target);
     copySavedTimes(startRow, target);
+    if (!target.getDeclaredColumns().isEmpty()) {
+      copyDeclaredValues(startRow, target);
+    }
     for (int index = 0; index < target.getIdWordCount(); index++) {
       if (index < idWordCount) {
         copyColumn(
@@ -100,7 +112,9 @@ final class SortedSegmentRows implements SortedRows {
     table.readInts(buffers, Columns.TYPE, startRow, count, typeCodes);
     for (int row = 0; row < count; row++) {
       target.setWord(
-          row, RowBuffer.HEADER_WORD, (words[row] << RowBuffer.TYPE_BITS) | typeCodes[row]);
+          row,
+          RowBuffer.HEADER_WORD,
+          (words[row] << RowBuffer.TYPE_BITS) | RowBuffer.encodeType(typeCodes[row]));
     }
   }
 
@@ -111,6 +125,32 @@ final class SortedSegmentRows implements SortedRows {
     }
     for (int row = 0; row < count; row++) {
       target.setTupleCodes(row, codes[0][row], codes[1][row], codes[2][row], codes[3][row]);
+    }
+  }
+
+  /** Sets all declared columns of target, which may have more than the segment. */
+  private void copyDeclaredValues(int startRow, RowBuffer target) {
+    int count = target.getRowCount();
+    int endIndex = DimensionGroup.COUNT + target.getDeclaredColumns().groupCount();
+    for (int groupIndex = DimensionGroup.COUNT; groupIndex < endIndex; groupIndex += 2) {
+      for (int half = 0; half < 2; half++) {
+        int column = source.findCodeColumn(DimensionGroup.ofIndex(groupIndex + half));
+        if (column < 0) {
+          Arrays.fill(codes[half], 0, count, 0);
+        } else {
+          table.readInts(buffers, column, startRow, count, codes[half]);
+        }
+      }
+      target.writeCodePair(groupIndex, codes[0], codes[1]);
+    }
+    for (Measure amount : target.getDeclaredColumns().listAmounts()) {
+      int column = source.findMeasureColumn(amount);
+      if (column < 0) {
+        Arrays.fill(words, 0, count, 0);
+      } else {
+        table.readLongs(buffers, column, startRow, count, words);
+      }
+      target.writeColumn(target.findAmountWord(amount), words, 0);
     }
   }
 

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.segment;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
@@ -8,6 +9,7 @@ import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.row.Measures;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 
@@ -117,6 +119,11 @@ public final class TableScan implements Scan {
   }
 
   @Override
+  public int getTypeMask() {
+    return EventType.BUILT_IN_MASK | source.declared().typeMask();
+  }
+
+  @Override
   public boolean isRollup() {
     return source.isRollup();
   }
@@ -196,7 +203,12 @@ public final class TableScan implements Scan {
   @Override
   public void readTupleCodes(
       ReadBuffers buffers, DimensionGroup group, int startRow, int rowCount, int[] target) {
-    readInts(buffers, Columns.FIRST_CODE + group.getIndex(), startRow, rowCount, target);
+    int column = source.findCodeColumn(group);
+    if (column < 0) {
+      Arrays.fill(target, 0, rowCount, 0);
+    } else {
+      readInts(buffers, column, startRow, rowCount, target);
+    }
   }
 
   @Override
@@ -216,13 +228,12 @@ public final class TableScan implements Scan {
       Measures.convertTypesToCounts(target, rowCount, typeCode);
       return 1;
     }
-    int amountColumn = measure == Measure.COST_MICROS ? Columns.COST : Columns.REVENUE;
-    return readLongs(
-        buffers,
-        typeCode >= 0 ? Columns.FIRST_COUNT + typeCode : amountColumn,
-        startRow,
-        rowCount,
-        target);
+    int column = source.findMeasureColumn(measure);
+    if (column < 0) {
+      Arrays.fill(target, 0, rowCount, 0);
+      return 0;
+    }
+    return readLongs(buffers, column, startRow, rowCount, target);
   }
 
   private void readInts(ReadBuffers buffers, int column, int startRow, int rowCount, int[] target) {

@@ -91,7 +91,7 @@ class ImmutableDictionaryTest {
         DictionaryFile.open(directory, DictionaryFile.ofImmutable(converted).entry()).dictionary();
 
     assertThat(converted.getMemoryBytes()).isZero();
-    for (int part = 0; part < Dictionary.PART_COUNT; part++) {
+    for (int part = 0; part < Dictionary.BUILT_IN_PART_COUNT; part++) {
       assertThat(describePart(reopened, part)).isEqualTo(describePart(expected, part));
     }
   }
@@ -110,7 +110,7 @@ class ImmutableDictionaryTest {
     DictionaryMerger.Result result =
         DictionaryMerger.mergeDictionaries(directory, sources, 1, () -> {}, arena);
 
-    for (int part = 0; part < Dictionary.PART_COUNT; part++) {
+    for (int part = 0; part < Dictionary.BUILT_IN_PART_COUNT; part++) {
       GroupDictionary merged = result.file().dictionary().getPart(part);
       BitSet targetCodes = new BitSet();
       for (int index = 0; index < sources.size(); index++) {
@@ -354,7 +354,7 @@ class ImmutableDictionaryTest {
 
   private static DictionaryMerger.Source selectTuples(Dictionary dictionary, IntPredicate isUsed) {
     List<BitSet> usedCodes = new ArrayList<>();
-    for (int part = 0; part < Dictionary.PART_COUNT; part++) {
+    for (int part = 0; part < Dictionary.BUILT_IN_PART_COUNT; part++) {
       usedCodes.add(new BitSet());
       IntStream.range(0, dictionary.getPart(part).getTupleCount())
           .filter(isUsed)
@@ -364,7 +364,7 @@ class ImmutableDictionaryTest {
   }
 
   private static List<Object> describeParts(Dictionary dictionary) {
-    return IntStream.range(0, Dictionary.PART_COUNT)
+    return IntStream.range(0, Dictionary.BUILT_IN_PART_COUNT)
         .<Object>mapToObj(part -> describePart(dictionary, part))
         .toList();
   }
@@ -391,7 +391,7 @@ class ImmutableDictionaryTest {
   private static Dictionary createDictionary(long seed, int tupleCount) {
     SplittableRandom numbers = new SplittableRandom(seed);
     Dictionary dictionary = new Dictionary();
-    for (int part = 0; part < Dictionary.PART_COUNT; part++) {
+    for (int part = 0; part < Dictionary.BUILT_IN_PART_COUNT; part++) {
       TupleLayout layout = TupleLayout.ofPart(part);
       int count = part == INVENTORY_INDEX ? tupleCount : Math.min(500, tupleCount);
       for (int tuple = 0; tuple < count; tuple++) {

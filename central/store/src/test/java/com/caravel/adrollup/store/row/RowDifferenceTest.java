@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.row;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
@@ -23,6 +24,11 @@ class RowDifferenceTest {
     @Override
     public Dictionary getDictionary() {
       return dictionary;
+    }
+
+    @Override
+    public DeclaredColumns getDeclaredColumns() {
+      return DeclaredColumns.NONE;
     }
 
     @Override
@@ -54,6 +60,11 @@ class RowDifferenceTest {
     @Override
     public Dictionary getDictionary() {
       return dictionary;
+    }
+
+    @Override
+    public DeclaredColumns getDeclaredColumns() {
+      return DeclaredColumns.NONE;
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventIds;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.event.Tuples;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -12,12 +13,15 @@ import java.nio.charset.CharsetDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /** Writes and reads the uncompressed body that {@link BatchCodec} specifies. */
 final class BatchBodyCodec {
   private static final byte SAVED_TIME_TAG = 1;
   private static final byte REASON_TAG = 2;
+  private static final byte DIMENSIONS_TAG = 3;
+  private static final byte AMOUNTS_TAG = 4;
 
   private BatchBodyCodec() {}
 
@@ -31,10 +35,7 @@ final class BatchBodyCodec {
     writer.writeInts(batch.getRevisions(), rowCount);
     writer.writeInts(packFlags(batch), rowCount);
     for (DimensionGroup group : DimensionGroup.ALL) {
-      TupleTable tuples = batch.getTuples(group);
-      target.putInt(tuples.getTupleCount());
-      writer.writeSlices(tuples.getBytes(), tuples.getOffsets(), tuples.getTupleCount());
-      writer.writeInts(batch.getCodes(group), rowCount);
+      writeGroup(batch, group, target);
     }
     writer.writeSlices(batch.getIdBytes(), batch.getIdOffsets(), rowCount);
   }
@@ -62,32 +63,121 @@ final class BatchBodyCodec {
     return target.position() > startPosition;
   }
 
-  /** Reads a body whose rows were saved at savedAtMs, unless it has their own times. */
-  static EventBatch readBody(ByteBuffer body, int rowCount, long savedAtMs) {
+  /** Appends the declared columns in which batch has values, and returns whether it has any. */
+  static boolean writeDeclaredColumns(EventBatch batch, ByteBuffer target) {
+    DeclaredColumns declared = batch.getDeclaredColumns();
+    if (declared.isEmpty()) {
+      return false;
+    }
+    int rowCount = batch.getRowCount();
+    List<DimensionGroup> groups =
+        declared.listGroups().stream()
+            .filter(group -> batch.getTuples(group).getTupleCount() > 1)
+            .toList();
+    if (!groups.isEmpty()) {
+      target.put(DIMENSIONS_TAG).put((byte) groups.size());
+      groups.forEach(group -> writeGroup(batch, group, target.put((byte) group.getIndex())));
+    }
+    List<Measure> amounts =
+        declared.listAmounts().stream()
+            .filter(
+                amount ->
+                    Arrays.stream(batch.getAmounts(amount), 0, rowCount)
+                        .anyMatch(value -> value != 0))
+            .toList();
+    if (!amounts.isEmpty()) {
+      target.put(AMOUNTS_TAG).put((byte) amounts.size());
+      for (Measure amount : amounts) {
+        new ColumnWriter(target.put((byte) amount.getAmountNumber()))
+            .writeLongs(batch.getAmounts(amount), rowCount);
+      }
+    }
+    return !groups.isEmpty() || !amounts.isEmpty();
+  }
+
+  /**
+   * Reads a body whose rows were saved at savedAtMs, unless it has their own times. It may have
+   * declared fields if allowsDeclared.
+   */
+  static EventBatch readBody(
+      ByteBuffer body, int rowCount, long savedAtMs, boolean allowsDeclared) {
     ColumnReader reader = new ColumnReader(body);
     BatchColumns columns = new BatchColumns(rowCount);
     reader.readLongs(columns.eventTimesMs);
     reader.readLongs(columns.costMicros);
     reader.readLongs(columns.revenueMicros);
     reader.readInts("revision", columns.revisions, Event.MAX_REVISION);
-    readFlags(reader, columns);
+    readFlags(reader, columns, allowsDeclared ? EventType.MAX_COUNT : EventType.BUILT_IN_COUNT);
     List<TupleTable> tables = new ArrayList<>(DimensionGroup.COUNT);
     for (DimensionGroup group : DimensionGroup.ALL) {
-      TupleTable tuples = readTuples(reader, group);
-      reader.readInts(
-          "tupleCode", columns.codesByGroup[group.getIndex()], tuples.getTupleCount() - 1);
-      tables.add(tuples);
+      tables.add(readGroup(reader, group, columns));
     }
     readIds(reader, columns);
     Arrays.fill(columns.savedTimesMs, savedAtMs);
-    for (int tag = reader.readTag(0, REASON_TAG); tag != 0; tag = reader.readTag(tag, REASON_TAG)) {
-      if (tag == SAVED_TIME_TAG) {
-        reader.readLongs(columns.savedTimesMs);
-      } else {
-        readReasons(reader, columns);
+    int maxTag = allowsDeclared ? AMOUNTS_TAG : REASON_TAG;
+    for (int tag = reader.readTag(0, maxTag); tag != 0; tag = reader.readTag(tag, maxTag)) {
+      switch (tag) {
+        case SAVED_TIME_TAG -> reader.readLongs(columns.savedTimesMs);
+        case REASON_TAG -> readReasons(reader, columns);
+        case DIMENSIONS_TAG -> readDeclaredGroups(reader, columns, tables);
+        default -> readDeclaredAmounts(reader, columns);
       }
     }
     return new EventBatch(rowCount, columns, tables);
+  }
+
+  private static void writeGroup(EventBatch batch, DimensionGroup group, ByteBuffer target) {
+    TupleTable tuples = batch.getTuples(group);
+    ColumnWriter writer = new ColumnWriter(target.putInt(tuples.getTupleCount()));
+    writer.writeSlices(tuples.getBytes(), tuples.getOffsets(), tuples.getTupleCount());
+    writer.writeInts(batch.getCodes(group), batch.getRowCount());
+  }
+
+  private static TupleTable readGroup(
+      ColumnReader reader, DimensionGroup group, BatchColumns columns) {
+    TupleTable tuples = readTuples(reader, group);
+    reader.readInts("tupleCode", columns.requireCodes(group), tuples.getTupleCount() - 1);
+    return tuples;
+  }
+
+  private static void readDeclaredGroups(
+      ColumnReader reader, BatchColumns columns, List<TupleTable> tables) {
+    for (int remaining = readNumber(reader, 0, DimensionGroup.MAX_DECLARED_COUNT);
+        remaining > 0;
+        remaining--) {
+      DimensionGroup group =
+          DimensionGroup.ofIndex(
+              readNumber(reader, tables.size() - 1, DimensionGroup.MAX_COUNT - 1));
+      checkDeclaredSize(columns, (group.getDeclaredIndex() + 1) * Integer.BYTES);
+      tables.addAll(Collections.nCopies(group.getIndex() - tables.size(), TupleTable.DEFAULT_ONLY));
+      tables.add(readGroup(reader, group, columns));
+    }
+  }
+
+  private static void readDeclaredAmounts(ColumnReader reader, BatchColumns columns) {
+    int number = Measure.BUILT_IN_AMOUNT_COUNT - 1;
+    for (int remaining = readNumber(reader, 0, Measure.MAX_DECLARED_AMOUNT_COUNT);
+        remaining > 0;
+        remaining--) {
+      number = readNumber(reader, number, Measure.MAX_AMOUNT_COUNT - 1);
+      Measure amount = Measure.ofAmount(number);
+      checkDeclaredSize(columns, (amount.getDeclaredIndex() + 1) * Long.BYTES);
+      reader.readLongs(columns.requireAmounts(amount));
+    }
+  }
+
+  /** Reads one byte that exceeds previous and is at most maximum. */
+  private static int readNumber(ColumnReader reader, int previous, int maximum) {
+    int number = reader.readTag(previous, maximum);
+    return CorruptBatchException.checkRange("columnNumber", number, 1, maximum);
+  }
+
+  /**
+   * A constant column takes no bytes for each row, so the body's length does not bound its size.
+   */
+  private static void checkDeclaredSize(BatchColumns columns, int rowBytes) {
+    CorruptBatchException.checkRange(
+        "rowCount", columns.getRowCapacity(), 0, BatchCodec.MAX_BATCH_BYTES / rowBytes);
   }
 
   private static int[] packFlags(EventBatch batch) {
@@ -100,9 +190,9 @@ final class BatchBodyCodec {
     return flags;
   }
 
-  private static void readFlags(ColumnReader reader, BatchColumns columns) {
+  private static void readFlags(ColumnReader reader, BatchColumns columns, int typeCount) {
     int[] flags = new int[columns.getRowCapacity()];
-    reader.readInts("flags", flags, 2 * EventType.BUILT_IN_COUNT - 1);
+    reader.readInts("flags", flags, 2 * typeCount - 1);
     for (int row = 0; row < flags.length; row++) {
       columns.typeCodes[row] = (byte) (flags[row] >> 1);
       columns.voidFlags[row] = (flags[row] & 1) != 0;
@@ -111,10 +201,14 @@ final class BatchBodyCodec {
 
   private static TupleTable readTuples(ColumnReader reader, DimensionGroup group) {
     int tupleCount = reader.readCount("tupleCount");
+    CorruptBatchException.checkRange(
+        "tupleCount", tupleCount, group.isDeclared() ? 1 : 0, Integer.MAX_VALUE);
     int[] offsets = new int[tupleCount + 1];
     byte[] bytes = reader.readSlices("tupleLength", offsets, Tuples.MAX_TUPLE_BYTES);
     for (int code = 0; code < tupleCount; code++) {
-      if (!Tuples.isWellFormed(group, bytes, offsets[code], offsets[code + 1])) {
+      boolean isDefault = offsets[code] == offsets[code + 1];
+      if (!Tuples.isWellFormed(group, bytes, offsets[code], offsets[code + 1])
+          || (group.isDeclared() && isDefault != (code == 0))) {
         throw new CorruptBatchException(
             "the tuple with code=%d of group=%s is malformed".formatted(code, group));
       }

@@ -6,6 +6,7 @@ import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.ObjectPool;
 import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
 import java.nio.ByteBuffer;
 
 /**
@@ -19,6 +20,9 @@ import java.nio.ByteBuffer;
  *          slices: encoded ids
  *          from version 2, optional columns by ascending int8 tag:
  *            1 integers: time of saving; 2 slices: reason in UTF-8
+ *          from version 3, type codes up to 15, and the optional columns:
+ *            3 int8 count; per declared dimension: int8 group index, then as for a group
+ *            4 int8 count; per declared amount: int8 number; integers
  * trailer  from version 2, uncompressed: int64 time of saving, for a body without that column
  * integers int64 minimum; int8 plane count; then for each plane p, from the least significant,
  *          byte p of (value - minimum) for every value
@@ -26,8 +30,8 @@ import java.nio.ByteBuffer;
  * </pre>
  *
  * Byte planes turn the nearly constant high bytes of a column into runs for the compressor. A batch
- * that needs nothing of version 2 is written as version 1. A new dimension takes a new tag, and a
- * new event type a new code, each with a higher version.
+ * has the lowest version that can hold it. Version 3 is for declared fields, which need feature
+ * level 3; their numbers ascend, and those with only defaults are left out.
  */
 public final class BatchCodec {
   /** The limit of {@link EventBatch#estimateHeapBytes} for a batch that is encoded. */
@@ -38,7 +42,12 @@ public final class BatchCodec {
 
   private static final int MAGIC = 0x41524542;
   private static final byte BASE_VERSION = 1;
-  private static final byte VERSION = 2;
+  private static final byte SAVED_TIME_VERSION = 2;
+  private static final byte DECLARED_VERSION = 3;
+
+  /** A code takes four bytes once decoded, but usually one or two in the body. */
+  private static final int DECLARED_EXPANSION = 3;
+
   private static final int TRAILER_BYTES = Long.BYTES;
   private static final int CHECKSUM_OFFSET = 4;
   private static final int VERSION_OFFSET = 8;
@@ -75,7 +84,12 @@ public final class BatchCodec {
     buffers.ensureCapacity((int) maxBodyLength);
     ByteBuffer body = ByteBuffer.wrap(buffers.body);
     BatchBodyCodec.writeBody(batch, body);
-    byte version = BatchBodyCodec.writeOptionalColumns(batch, body) ? VERSION : BASE_VERSION;
+    byte version =
+        BatchBodyCodec.writeOptionalColumns(batch, body) ? SAVED_TIME_VERSION : BASE_VERSION;
+    if (BatchBodyCodec.writeDeclaredColumns(batch, body)
+        || (batch.computeTypeMask() & ~EventType.BUILT_IN_MASK) != 0) {
+      version = DECLARED_VERSION;
+    }
     int compressedLength =
         compression.compress(buffers.body, body.position(), buffers.output, HEADER_BYTES);
     ByteBuffer encoded =
@@ -102,7 +116,7 @@ public final class BatchCodec {
     ByteBuffer output =
         ByteBuffer.allocate(length + TRAILER_BYTES)
             .put(0, input, 0, length)
-            .put(VERSION_OFFSET, VERSION)
+            .put(VERSION_OFFSET, (byte) Math.max(input.get(VERSION_OFFSET), SAVED_TIME_VERSION))
             .putLong(length, savedAtMs);
     return output.putInt(CHECKSUM_OFFSET, computeChecksum(output));
   }
@@ -121,8 +135,9 @@ public final class BatchCodec {
             : ByteBuffer.allocate(encoded.remaining()).put(encoded.slice()).flip();
     int rowCount = readRowCount(input);
     verifyChecksum(input);
-    if (input.get(VERSION_OFFSET) > VERSION) {
-      throw new UnsupportedFormatException("An event batch", input.get(VERSION_OFFSET), VERSION);
+    if (input.get(VERSION_OFFSET) > DECLARED_VERSION) {
+      throw new UnsupportedFormatException(
+          "An event batch", input.get(VERSION_OFFSET), DECLARED_VERSION);
     }
     int bodyEnd =
         checkRange(
@@ -149,7 +164,8 @@ public final class BatchCodec {
         BatchBodyCodec.readBody(
             body,
             rowCount,
-            bodyEnd < input.limit() ? input.getLong(bodyEnd) : Event.UNKNOWN_SAVE_TIME);
+            bodyEnd < input.limit() ? input.getLong(bodyEnd) : Event.UNKNOWN_SAVE_TIME,
+            input.get(VERSION_OFFSET) >= DECLARED_VERSION);
     releaseBuffers(buffers);
     return batch;
   }
@@ -188,7 +204,9 @@ public final class BatchCodec {
    */
   public static long estimateDecodedBytes(ByteBuffer encoded) {
     long rowBytes = (long) readRowCount(encoded) * (BatchColumns.FIXED_ROW_BYTES + 2 * Long.BYTES);
-    return Math.clamp(rowBytes + encoded.slice().getInt(BODY_LENGTH_OFFSET), 0, MAX_BATCH_BYTES);
+    ByteBuffer input = encoded.slice();
+    long factor = input.get(VERSION_OFFSET) >= DECLARED_VERSION ? DECLARED_EXPANSION : 1;
+    return Math.clamp(rowBytes + factor * input.getInt(BODY_LENGTH_OFFSET), 0, MAX_BATCH_BYTES);
   }
 
   private static int getTrailerLength(byte version) {

@@ -2,6 +2,7 @@ package com.caravel.adrollup.model.batch;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.Measure;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,13 @@ final class BatchColumns {
   final int[] revisions;
   final boolean[] voidFlags;
   final long[] savedTimesMs;
-  final int[][] codesByGroup = new int[DimensionGroup.COUNT][];
+
+  /** By group index. Declared groups follow the built-in ones, up to the last that has a value. */
+  int[][] codesByGroup = new int[DimensionGroup.COUNT][];
+
+  /** By declared index, up to the last amount that has a value. */
+  long[][] declaredAmounts = {};
+
   final int[] idOffsets;
   byte[] idBytes = {};
 
@@ -54,8 +61,12 @@ final class BatchColumns {
     System.arraycopy(revenueMicros, 0, copy.revenueMicros, 0, rowCount);
     System.arraycopy(revisions, 0, copy.revisions, 0, rowCount);
     System.arraycopy(voidFlags, 0, copy.voidFlags, 0, rowCount);
-    for (int groupIndex = 0; groupIndex < DimensionGroup.COUNT; groupIndex++) {
-      System.arraycopy(codesByGroup[groupIndex], 0, copy.codesByGroup[groupIndex], 0, rowCount);
+    for (DimensionGroup group :
+        DimensionGroup.listWithDeclared(getDeclaredColumns().groupCount())) {
+      System.arraycopy(codesByGroup[group.getIndex()], 0, copy.requireCodes(group), 0, rowCount);
+    }
+    for (Measure amount : getDeclaredColumns().listAmounts()) {
+      System.arraycopy(requireAmounts(amount), 0, copy.requireAmounts(amount), 0, rowCount);
     }
     System.arraycopy(idOffsets, 0, copy.idOffsets, 0, rowCount + 1);
     copy.idBytes = Arrays.copyOf(idBytes, idOffsets[rowCount]);
@@ -66,13 +77,43 @@ final class BatchColumns {
     return copy;
   }
 
+  DeclaredColumns getDeclaredColumns() {
+    return new DeclaredColumns(codesByGroup.length - DimensionGroup.COUNT, declaredAmounts.length);
+  }
+
+  /** Returns the codes of group, after adding its column and the missing ones before it. */
+  int[] requireCodes(DimensionGroup group) {
+    int oldLength = codesByGroup.length;
+    if (group.getIndex() >= oldLength) {
+      codesByGroup = Arrays.copyOf(codesByGroup, group.getIndex() + 1);
+      for (int index = oldLength; index < codesByGroup.length; index++) {
+        codesByGroup[index] = new int[getRowCapacity()];
+      }
+    }
+    return codesByGroup[group.getIndex()];
+  }
+
+  /** Works like {@link #requireCodes} for a declared amount. */
+  long[] requireAmounts(Measure amount) {
+    int oldLength = declaredAmounts.length;
+    if (amount.getDeclaredIndex() >= oldLength) {
+      declaredAmounts = Arrays.copyOf(declaredAmounts, amount.getDeclaredIndex() + 1);
+      for (int index = oldLength; index < declaredAmounts.length; index++) {
+        declaredAmounts[index] = new long[getRowCapacity()];
+      }
+    }
+    return declaredAmounts[amount.getDeclaredIndex()];
+  }
+
   boolean hasReasons() {
     return reasons != null;
   }
 
   /** Returns the size of the columns when they hold rowCount rows. */
   long getByteCount(int rowCount) {
-    return (long) rowCount * FIXED_ROW_BYTES + idOffsets[rowCount] + reasonByteCount;
+    return (long) rowCount * (FIXED_ROW_BYTES + getDeclaredRowBytes())
+        + idOffsets[rowCount]
+        + reasonByteCount;
   }
 
   String getReason(int row) {
@@ -97,8 +138,16 @@ final class BatchColumns {
     reasonByteCount += byteCount;
   }
 
-  void clearReasons() {
+  /** Removes the reasons and the declared columns. */
+  void clearOptionalColumns() {
+    codesByGroup = Arrays.copyOf(codesByGroup, DimensionGroup.COUNT);
+    declaredAmounts = new long[0][];
     reasons = null;
     reasonByteCount = 0;
+  }
+
+  private int getDeclaredRowBytes() {
+    return (codesByGroup.length - DimensionGroup.COUNT) * Integer.BYTES
+        + declaredAmounts.length * Long.BYTES;
   }
 }

@@ -7,6 +7,8 @@ import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventIds;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.event.IdentityHash;
+import com.caravel.adrollup.model.event.Measure;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -97,11 +99,40 @@ public final class EventBatch {
 
   /** Returns each row's code in {@link #getTuples} of group. */
   public int[] getCodes(DimensionGroup group) {
-    return columns.codesByGroup[group.getIndex()];
+    return hasGroup(group) ? columns.codesByGroup[group.getIndex()] : new int[rowCount];
   }
 
   public TupleTable getTuples(DimensionGroup group) {
-    return tuplesByGroup.get(group.getIndex());
+    return hasGroup(group) ? tuplesByGroup.get(group.getIndex()) : TupleTable.DEFAULT_ONLY;
+  }
+
+  /** Returns the declared fields in which rows may have values. */
+  public DeclaredColumns getDeclaredColumns() {
+    return columns.getDeclaredColumns();
+  }
+
+  /** Returns the built-in groups, and those of {@link #getDeclaredColumns}. */
+  public List<DimensionGroup> listGroups() {
+    return DimensionGroup.listWithDeclared(tuplesByGroup.size() - DimensionGroup.COUNT);
+  }
+
+  /** Returns each row's value of any amount. */
+  public long[] getAmounts(Measure amount) {
+    if (!amount.isDeclared()) {
+      return amount == Measure.COST_MICROS ? columns.costMicros : columns.revenueMicros;
+    }
+    return amount.getDeclaredIndex() < columns.declaredAmounts.length
+        ? columns.declaredAmounts[amount.getDeclaredIndex()]
+        : new long[rowCount];
+  }
+
+  /** Returns a bit for the code of each type that a row has. */
+  public int computeTypeMask() {
+    int mask = 0;
+    for (int row = 0; row < rowCount; row++) {
+      mask |= 1 << columns.typeCodes[row];
+    }
+    return mask;
   }
 
   /** Returns each row's advertiser, which is also the first value of its AD tuple. */
@@ -143,7 +174,11 @@ public final class EventBatch {
 
   /** Returns the approximate heap size, including the derived columns. */
   public long estimateHeapBytes() {
-    long byteCount = 512 + rowCount * 2L * Long.BYTES + getByteCount();
+    long byteCount =
+        512
+            + 32L * (tuplesByGroup.size() - DimensionGroup.COUNT + columns.declaredAmounts.length)
+            + rowCount * 2L * Long.BYTES
+            + getByteCount();
     for (TupleTable tuples : tuplesByGroup) {
       byteCount += (long) Integer.BYTES * tuples.getTupleCount();
     }
@@ -155,9 +190,9 @@ public final class EventBatch {
    * {@link EventBatchBuilder} writes them. Decoding does not check this.
    */
   public boolean hasCanonicalTuples() {
-    for (DimensionGroup group : DimensionGroup.ALL) {
+    for (DimensionGroup group : listGroups()) {
       int[] codes = getCodes(group);
-      int usedCount = 0;
+      int usedCount = group.isDeclared() ? 1 : 0;
       for (int row = 0; row < rowCount; row++) {
         if (codes[row] > usedCount) {
           return false;
@@ -194,13 +229,12 @@ public final class EventBatch {
 
   /** Returns row's value of a numeric dimension. */
   public long getLong(int row, Dimension dimension) {
-    return getTuples(dimension.getGroup()).getLong(getCodes(dimension.getGroup())[row], dimension);
+    return getTuples(dimension.getGroup()).getLong(getCode(row, dimension), dimension);
   }
 
   /** Returns row's value of a string dimension. */
   public String getString(int row, Dimension dimension) {
-    return getTuples(dimension.getGroup())
-        .getString(getCodes(dimension.getGroup())[row], dimension);
+    return getTuples(dimension.getGroup()).getString(getCode(row, dimension), dimension);
   }
 
   /**
@@ -229,10 +263,35 @@ public final class EventBatch {
         columns.voidFlags[row],
         getReason(row),
         columns.savedTimesMs[row],
-        DeclaredValues.NONE);
+        getDeclaredValues(row));
   }
 
   public List<Event> toEvents() {
     return IntStream.range(0, rowCount).mapToObj(this::getEvent).toList();
+  }
+
+  private boolean hasGroup(DimensionGroup group) {
+    return group.getIndex() < tuplesByGroup.size();
+  }
+
+  private int getCode(int row, Dimension dimension) {
+    return hasGroup(dimension.getGroup()) ? getCodes(dimension.getGroup())[row] : 0;
+  }
+
+  private DeclaredValues getDeclaredValues(int row) {
+    DeclaredColumns declared = getDeclaredColumns();
+    if (declared.isEmpty()) {
+      return DeclaredValues.NONE;
+    }
+    byte[][] tuples = new byte[declared.groupCount()][];
+    for (DimensionGroup group : declared.listGroups()) {
+      TupleTable table = getTuples(group);
+      int code = getCodes(group)[row];
+      tuples[group.getDeclaredIndex()] =
+          Arrays.copyOfRange(table.getBytes(), table.getStart(code), table.getEnd(code));
+    }
+    long[] amounts = new long[declared.amountCount()];
+    Arrays.setAll(amounts, index -> columns.declaredAmounts[index][row]);
+    return DeclaredValues.of(tuples, amounts);
   }
 }

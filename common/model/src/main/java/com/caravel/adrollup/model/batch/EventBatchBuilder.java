@@ -6,6 +6,7 @@ import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventIds;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.event.Tuples;
 import java.util.Arrays;
 
@@ -14,13 +15,15 @@ import java.util.Arrays;
  * #clear} retains them.
  *
  * <p>To add a row without allocation, set its id and its four tuples in any order, then call {@link
- * #finishRow}. All byte ranges are copied.
+ * #finishRow}. Declared values are optional. All byte ranges are copied.
  */
 public final class EventBatchBuilder {
   private static final int ID_BIT = 1 << DimensionGroup.COUNT;
   private static final int ALL_PART_BITS = 2 * ID_BIT - 1;
 
-  private final TupleDictionary[] dictionaries = new TupleDictionary[DimensionGroup.COUNT];
+  /** By group index. Only the first {@link #getGroupCount} are in use; the others are empty. */
+  private TupleDictionary[] dictionaries = new TupleDictionary[DimensionGroup.COUNT];
+
   private BatchColumns columns = new BatchColumns(8);
   private int rowCount;
 
@@ -40,6 +43,11 @@ public final class EventBatchBuilder {
       byte[] tuple = Tuples.encode(event, group);
       setTuple(group, tuple, 0, tuple.length);
     }
+    for (DimensionGroup group : event.declared().listGroups()) {
+      byte[] tuple = event.declared().getTuple(group);
+      setValue(group, tuple, 0, tuple.length);
+    }
+    event.declared().listAmounts().forEach(amount -> setAmount(amount, event.getMeasure(amount)));
     setReason(event.reason());
     setSavedAtMs(event.savedAtMs());
     finishRow(
@@ -59,6 +67,10 @@ public final class EventBatchBuilder {
       TupleTable tuples = source.getTuples(group);
       int code = source.getCodes(group)[row];
       setTuple(group, tuples.getBytes(), tuples.getStart(code), tuples.getEnd(code));
+    }
+    DeclaredColumns declared = source.getDeclaredColumns();
+    if (!declared.isEmpty()) {
+      setDeclaredValues(source, row, declared);
     }
     setReason(source.getReason(row));
     setSavedAtMs(source.getSavedTimesMs()[row]);
@@ -113,6 +125,38 @@ public final class EventBatchBuilder {
     assignedPartBits |= 1 << group.getIndex();
   }
 
+  /**
+   * Sets the unfinished row's value of a declared group, in the form of {@link Tuples}. Optional.
+   */
+  public void setValue(DimensionGroup group, byte[] bytes, int start, int end) {
+    if (start < end) {
+      TupleDictionary dictionary = requireDictionary(group);
+      dictionary.queueTuple(
+          Tuples.writeDeclaredValue(
+              bytes, start, end, dictionary.reserveQueueBytes(), dictionary.getQueueEnd()),
+          rowCount,
+          columns.codesByGroup[group.getIndex()]);
+    }
+  }
+
+  /** Works like {@link #setValue} for an integer dimension. */
+  public void setInteger(DimensionGroup group, long value) {
+    if (value != 0) {
+      TupleDictionary dictionary = requireDictionary(group);
+      dictionary.queueTuple(
+          Tuples.writeLong(value, dictionary.reserveQueueBytes(), dictionary.getQueueEnd()),
+          rowCount,
+          columns.codesByGroup[group.getIndex()]);
+    }
+  }
+
+  /** Sets the unfinished row's value of a declared amount. Optional. */
+  public void setAmount(Measure amount, long value) {
+    if (value != 0) {
+      columns.requireAmounts(amount)[rowCount] = value;
+    }
+  }
+
   /** Sets the unfinished row's reason, of at most {@link Event#MAX_REASON_BYTES}. Optional. */
   public void setReason(String reason) {
     columns.setReason(rowCount, reason);
@@ -133,7 +177,7 @@ public final class EventBatchBuilder {
       boolean isVoid) {
     if (assignedPartBits != ALL_PART_BITS
         || typeCode < 0
-        || typeCode >= EventType.BUILT_IN_COUNT
+        || typeCode >= EventType.MAX_COUNT
         || revision < 0
         || revision > Event.MAX_REVISION) {
       throw new IllegalArgumentException(
@@ -173,29 +217,31 @@ public final class EventBatchBuilder {
     return new EventBatch(
         rowCount,
         columns.copyRows(rowCount, rowCount),
-        Arrays.stream(dictionaries).map(TupleDictionary::copyTable).toList());
+        Arrays.stream(dictionaries, 0, getGroupCount()).map(TupleDictionary::copyTable).toList());
   }
 
   /** Removes all rows and tuples. */
   public void clear() {
-    columns.clearReasons();
+    for (int groupIndex = 0; groupIndex < getGroupCount(); groupIndex++) {
+      dictionaries[groupIndex].clear();
+    }
+    columns.clearOptionalColumns();
     savedAtMs = Event.UNKNOWN_SAVE_TIME;
     rowCount = 0;
     assignedPartBits = 0;
-    for (TupleDictionary dictionary : dictionaries) {
-      dictionary.clear();
-    }
   }
 
   /** Returns a batch that shares this builder's oversized arrays, valid until the next change. */
   EventBatch createView() {
     internQueuedTuples();
     return new EventBatch(
-        rowCount, columns, Arrays.stream(dictionaries).map(TupleDictionary::createView).toList());
+        rowCount,
+        columns,
+        Arrays.stream(dictionaries, 0, getGroupCount()).map(TupleDictionary::createView).toList());
   }
 
   private void internQueuedTuples() {
-    for (int groupIndex = 0; groupIndex < dictionaries.length; groupIndex++) {
+    for (int groupIndex = 0; groupIndex < getGroupCount(); groupIndex++) {
       dictionaries[groupIndex].internQueuedTuples(columns.codesByGroup[groupIndex]);
     }
   }
@@ -208,5 +254,38 @@ public final class EventBatchBuilder {
       columns.idBytes = Arrays.copyOf(columns.idBytes, Math.multiplyExact(2, requiredLength));
     }
     return idStart;
+  }
+
+  private int getGroupCount() {
+    return columns.codesByGroup.length;
+  }
+
+  private void setDeclaredValues(EventBatch source, int row, DeclaredColumns declared) {
+    for (DimensionGroup group : declared.listGroups()) {
+      TupleTable tuples = source.getTuples(group);
+      int code = source.getCodes(group)[row];
+      setValue(group, tuples.getBytes(), tuples.getStart(code), tuples.getEnd(code));
+    }
+    declared.listAmounts().forEach(amount -> setAmount(amount, source.getAmounts(amount)[row]));
+  }
+
+  private TupleDictionary requireDictionary(DimensionGroup group) {
+    if (group.getIndex() >= getGroupCount()) {
+      addGroups(group);
+    }
+    return dictionaries[group.getIndex()];
+  }
+
+  /** Starts the declared groups up to lastGroup, each with its default as code 0. */
+  private void addGroups(DimensionGroup lastGroup) {
+    int oldLength = dictionaries.length;
+    dictionaries = Arrays.copyOf(dictionaries, Math.max(oldLength, lastGroup.getIndex() + 1));
+    for (int index = getGroupCount(); index <= lastGroup.getIndex(); index++) {
+      if (index >= oldLength) {
+        dictionaries[index] = new TupleDictionary();
+      }
+      var _ = dictionaries[index].internTuple(new byte[0], 0, 0);
+    }
+    var _ = columns.requireCodes(lastGroup);
   }
 }

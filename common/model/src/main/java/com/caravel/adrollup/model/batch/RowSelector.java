@@ -1,7 +1,9 @@
 package com.caravel.adrollup.model.batch;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Measure;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Copies subsets of one batch's rows, renumbering tuples without hashing. Not thread-safe. */
@@ -14,7 +16,7 @@ final class RowSelector {
   RowSelector(EventBatch source) {
     this.source = source;
     int maxTupleCount = 0;
-    for (DimensionGroup group : DimensionGroup.ALL) {
+    for (DimensionGroup group : source.listGroups()) {
       maxTupleCount = Math.max(maxTupleCount, source.getTuples(group).getTupleCount());
     }
     codeMapping = new int[maxTupleCount];
@@ -37,16 +39,24 @@ final class RowSelector {
     columns.idBytes =
         gatherSlices(source.getIdBytes(), source.getIdOffsets(), rowIndexes, columns.idOffsets);
     List<TupleTable> tables = new ArrayList<>(DimensionGroup.COUNT);
-    for (DimensionGroup group : DimensionGroup.ALL) {
-      tables.add(selectTuples(group, rowIndexes, columns.codesByGroup[group.getIndex()]));
+    for (DimensionGroup group : source.listGroups()) {
+      tables.add(selectTuples(group, rowIndexes, columns.requireCodes(group)));
+    }
+    for (Measure amount : source.getDeclaredColumns().listAmounts()) {
+      long[] sourceAmounts = source.getAmounts(amount);
+      Arrays.setAll(columns.requireAmounts(amount), row -> sourceAmounts[rowIndexes[row]]);
     }
     return new EventBatch(rowCount, columns, tables);
   }
 
   private TupleTable selectTuples(DimensionGroup group, int[] rowIndexes, int[] targetCodes) {
     int[] sourceCodes = source.getCodes(group);
-    int[] usedCodes = new int[targetCodes.length];
-    int tupleCount = 0;
+    int[] usedCodes = new int[targetCodes.length + 1];
+    // A declared dimension's default keeps code 0.
+    int tupleCount = group.isDeclared() ? 1 : 0;
+    if (group.isDeclared()) {
+      codeMapping[0] = 1;
+    }
     for (int row = 0; row < targetCodes.length; row++) {
       int sourceCode = sourceCodes[rowIndexes[row]];
       // Branch-free, because about half of the rows introduce a tuple.

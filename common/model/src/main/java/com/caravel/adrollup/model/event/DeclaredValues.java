@@ -33,6 +33,20 @@ public final class DeclaredValues implements Comparable<DeclaredValues> {
     this.amounts = amounts;
   }
 
+  /** Creates values from tuples and amounts by declared index. Takes ownership of the tuples. */
+  public static DeclaredValues of(byte[][] tuples, long[] amounts) {
+    int tupleCount = tuples.length;
+    while (tupleCount > 0 && tuples[tupleCount - 1].length == 0) {
+      tupleCount--;
+    }
+    int amountCount = amounts.length;
+    while (amountCount > 0 && amounts[amountCount - 1] == 0) {
+      amountCount--;
+    }
+    return new DeclaredValues(
+        Arrays.copyOf(tuples, tupleCount), Arrays.copyOf(amounts, amountCount));
+  }
+
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   private static DeclaredValues fromJson(Entries entries) {
     DeclaredValues values = NONE;
@@ -87,7 +101,7 @@ public final class DeclaredValues implements Comparable<DeclaredValues> {
   }
 
   public long getAmount(Measure amount) {
-    return getAmount(amount.getAmountNumber() - Measure.BUILT_IN_AMOUNT_COUNT);
+    return getAmount(amount.getDeclaredIndex());
   }
 
   /** Returns these values with another tuple of a declared group. Takes ownership of tuple. */
@@ -95,11 +109,7 @@ public final class DeclaredValues implements Comparable<DeclaredValues> {
     byte[][] changed = new byte[Math.max(tuples.length, group.getDeclaredIndex() + 1)][];
     Arrays.setAll(changed, this::getTuple);
     changed[group.getDeclaredIndex()] = tuple;
-    int length = changed.length;
-    while (length > 0 && changed[length - 1].length == 0) {
-      length--;
-    }
-    return new DeclaredValues(Arrays.copyOf(changed, length), amounts);
+    return of(changed, amounts);
   }
 
   /** Returns these values with a Long or a String for a declared dimension. */
@@ -112,14 +122,10 @@ public final class DeclaredValues implements Comparable<DeclaredValues> {
   }
 
   public DeclaredValues withAmount(Measure amount, long value) {
-    int index = amount.getAmountNumber() - Measure.BUILT_IN_AMOUNT_COUNT;
+    int index = amount.getDeclaredIndex();
     long[] changed = Arrays.copyOf(amounts, Math.max(amounts.length, index + 1));
     changed[index] = value;
-    int length = changed.length;
-    while (length > 0 && changed[length - 1] == 0) {
-      length--;
-    }
-    return new DeclaredValues(tuples, Arrays.copyOf(changed, length));
+    return of(tuples, changed);
   }
 
   @Override

@@ -34,11 +34,11 @@ public final class DimensionGroup implements Comparable<DimensionGroup> {
   /** The built-in groups, which every event has, ordered by {@link #getIndex}. */
   public static final List<DimensionGroup> ALL = List.of(AD, INVENTORY, GEO, CLIENT);
 
-  private static final DimensionGroup[] BY_INDEX =
+  private static final List<DimensionGroup> BY_INDEX =
       IntStream.range(0, MAX_COUNT)
           .mapToObj(
               index -> index < COUNT ? ALL.get(index) : new DimensionGroup(index, "#" + index, 1))
-          .toArray(DimensionGroup[]::new);
+          .toList();
 
   private final int index;
   private final String name;
@@ -52,7 +52,17 @@ public final class DimensionGroup implements Comparable<DimensionGroup> {
 
   @JsonCreator
   public static DimensionGroup ofIndex(int index) {
-    return BY_INDEX[index];
+    return BY_INDEX.get(index);
+  }
+
+  /** Returns the first count declared groups. */
+  public static List<DimensionGroup> listDeclared(int count) {
+    return BY_INDEX.subList(COUNT, COUNT + count);
+  }
+
+  /** Returns the built-in groups and the first declaredCount declared ones. */
+  public static List<DimensionGroup> listWithDeclared(int declaredCount) {
+    return declaredCount == 0 ? ALL : BY_INDEX.subList(0, COUNT + declaredCount);
   }
 
   /** Returns the number in [0, MAX_COUNT) that stands for this group in arrays and files. */

@@ -2,6 +2,8 @@ package com.caravel.adrollup.model.event;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -17,6 +19,7 @@ public final class Measure implements Comparable<Measure> {
   public static final int MAX_AMOUNT_COUNT = BUILT_IN_AMOUNT_COUNT + MAX_DECLARED_AMOUNT_COUNT;
   public static final int MAX_COUNT = EventType.MAX_COUNT + MAX_AMOUNT_COUNT;
 
+  private static final int FIRST_DECLARED_AMOUNT_INDEX = MAX_COUNT - MAX_DECLARED_AMOUNT_COUNT;
   private static final Measure[] BY_INDEX =
       IntStream.range(0, MAX_COUNT).mapToObj(Measure::new).toArray(Measure[]::new);
 
@@ -43,7 +46,7 @@ public final class Measure implements Comparable<Measure> {
     } else if (index < EventType.BUILT_IN_COUNT + BUILT_IN_AMOUNT_COUNT) {
       typeCode = -1;
       amountNumber = index - EventType.BUILT_IN_COUNT;
-    } else if (index < EventType.MAX_COUNT + BUILT_IN_AMOUNT_COUNT) {
+    } else if (index < FIRST_DECLARED_AMOUNT_INDEX) {
       typeCode = index - BUILT_IN_AMOUNT_COUNT;
       amountNumber = -1;
     } else {
@@ -65,6 +68,13 @@ public final class Measure implements Comparable<Measure> {
   public static Measure ofAmount(int number) {
     return BY_INDEX[
         number + (number < BUILT_IN_AMOUNT_COUNT ? EventType.BUILT_IN_COUNT : EventType.MAX_COUNT)];
+  }
+
+  /** Returns the first count declared amounts. */
+  public static List<Measure> listDeclaredAmounts(int count) {
+    return Collections.unmodifiableList(
+        Arrays.asList(BY_INDEX)
+            .subList(FIRST_DECLARED_AMOUNT_INDEX, FIRST_DECLARED_AMOUNT_INDEX + count));
   }
 
   /** Returns the number in [0, MAX_COUNT) that stands for this measure in arrays and files. */
@@ -89,6 +99,11 @@ public final class Measure implements Comparable<Measure> {
   /** Returns the argument of {@link #ofAmount}, or -1 for a count. */
   public int getAmountNumber() {
     return amountNumber;
+  }
+
+  /** Returns this declared amount's position among the declared ones. */
+  public int getDeclaredIndex() {
+    return index - FIRST_DECLARED_AMOUNT_INDEX;
   }
 
   @Override

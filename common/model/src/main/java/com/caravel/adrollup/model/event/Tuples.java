@@ -71,9 +71,20 @@ public final class Tuples {
     return tuple;
   }
 
-  /** Returns the value of bytes[start, end), which is a declared integer dimension's tuple. */
+  /** Copies a declared dimension's tuple to target[position], and returns its end offset. */
+  public static int writeDeclaredValue(
+      byte[] bytes, int start, int end, byte[] target, int position) {
+    checkValueLength(end - start);
+    System.arraycopy(bytes, start, target, position, end - start);
+    return position + end - start;
+  }
+
+  /**
+   * Returns the value of bytes[start, end), which is a declared integer dimension's tuple. It is -1
+   * for any other bytes, such as the placeholder of a purged value.
+   */
   public static long readDeclaredLong(byte[] bytes, int start, int end) {
-    return start == end ? 0 : readLong(bytes, start, 0);
+    return start == end ? 0 : end - start == Long.BYTES ? readLong(bytes, start, 0) : -1;
   }
 
   /** Writes the next value of a numeric tuple at target[position], and returns its end offset. */
@@ -85,11 +96,7 @@ public final class Tuples {
   /** Writes utf8[start, end) as the next value of a string tuple, and returns its end offset. */
   public static int writeString(byte[] utf8, int start, int end, byte[] target, int position) {
     int length = end - start;
-    if (length > Dimension.MAX_VALUE_BYTES) {
-      throw new IllegalArgumentException(
-          "Dimension value has %d bytes; the limit is %d"
-              .formatted(length, Dimension.MAX_VALUE_BYTES));
-    }
+    checkValueLength(length);
     LENGTH.set(target, position, (char) length);
     System.arraycopy(utf8, start, target, position + Short.BYTES, length);
     return position + Short.BYTES + length;
@@ -137,5 +144,13 @@ public final class Tuples {
       position += getStringLength(bytes, position);
     }
     return position == end;
+  }
+
+  private static void checkValueLength(int length) {
+    if (length > Dimension.MAX_VALUE_BYTES) {
+      throw new IllegalArgumentException(
+          "Dimension value has %d bytes; the limit is %d"
+              .formatted(length, Dimension.MAX_VALUE_BYTES));
+    }
   }
 }

@@ -103,7 +103,7 @@ class BatchCodecTest {
 
   @Test
   void laterVersionIsNotCorruption() {
-    ByteBuffer encoded = BatchCodec.encode(EventBatch.of(List.of())).put(8, (byte) 3);
+    ByteBuffer encoded = BatchCodec.encode(EventBatch.of(List.of())).put(8, (byte) 4);
     encoded.putInt(4, Checksums.computeChecksum(encoded.duplicate().position(8)));
 
     assertThatThrownBy(() -> BatchCodec.decode(encoded))

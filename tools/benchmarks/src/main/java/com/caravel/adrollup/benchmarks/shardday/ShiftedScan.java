@@ -28,6 +28,11 @@ record ShiftedScan(Scan source, long shiftMs) implements Scan {
   }
 
   @Override
+  public int getTypeMask() {
+    return source.getTypeMask();
+  }
+
+  @Override
   public boolean isRollup() {
     return source.isRollup();
   }
