@@ -95,6 +95,11 @@ public final class ShardEngine {
     return resources;
   }
 
+  /** Returns the limits of this node's merges. */
+  public ReportGatherer getGatherer() {
+    return gatherer;
+  }
+
   /** Runs a short {@code task} on the query pool, ahead of the tasks of running queries. */
   public <T> CompletableFuture<T> runTask(Supplier<T> task) {
     return completeOnLoop(scheduler.createJob(new Cancellation()).runTask(task));

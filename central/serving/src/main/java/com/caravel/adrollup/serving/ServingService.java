@@ -5,11 +5,7 @@ import com.caravel.adrollup.serving.lifecycle.LayoutCatalog;
 import com.caravel.adrollup.serving.lifecycle.TableMaintainer;
 import com.caravel.adrollup.serving.lifecycle.TableStore;
 import com.caravel.adrollup.serving.placement.ServingSettings;
-import com.caravel.adrollup.serving.routing.RoutingContext;
-import com.caravel.adrollup.serving.routing.RoutingState;
-import com.caravel.adrollup.serving.routing.ServingPlanner;
-import com.caravel.adrollup.serving.routing.TableServer;
-import com.caravel.adrollup.serving.shard.DeltaOperation;
+import com.caravel.adrollup.serving.routing.TableRouter;
 import com.caravel.adrollup.serving.shard.SealExporter;
 import com.caravel.adrollup.serving.shard.SealIndex;
 import com.caravel.adrollup.store.StoreSettings;
@@ -37,7 +33,7 @@ public final class ServingService {
   private final LayoutCatalog catalog;
   private final TableStore store;
   private final TableMaintainer maintainer;
-  private final RoutingState routingState;
+  private final TableRouter router;
 
   /** {@code storeBytes} supplies the size of the shard's store, on any thread. */
   public ServingService(QueryService queries, LongSupplier storeBytes) {
@@ -46,14 +42,8 @@ public final class ServingService {
     catalog = new LayoutCatalog(environment);
     store = new TableStore(environment);
     maintainer = new TableMaintainer(environment, catalog, store, storeBytes);
-    routingState = new RoutingState(environment.clock());
+    router = new TableRouter(queries, catalog, store, index);
     new SealExporter(environment, index).registerEndpoints();
-    new TableServer(queries, store).registerEndpoints();
-    DeltaOperation deltaOperation =
-        new DeltaOperation(queries.getEngine(), queries.getGroupOperation(), index);
-    queries.registerOperation(deltaOperation);
-    RoutingContext context = new RoutingContext(queries, catalog, deltaOperation, routingState);
-    queries.setServingPlannerFactory(() -> new ServingPlanner(context));
   }
 
   /**
@@ -91,7 +81,7 @@ public final class ServingService {
         maintainer.getBuildCount(),
         store.getCorruptCount(),
         maintainer.getDiskRefusalCount(),
-        routingState.getRestartCount());
+        router.getStatus());
   }
 
   private void runRound() {

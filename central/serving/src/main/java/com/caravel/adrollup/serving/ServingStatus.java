@@ -1,5 +1,7 @@
 package com.caravel.adrollup.serving;
 
+import com.caravel.adrollup.serving.routing.RoutingStatus;
+
 /**
  * A node's serving tables, and the counters of its process.
  *
@@ -8,7 +10,6 @@ package com.caravel.adrollup.serving;
  * @param tableCount the verified tables
  * @param corruptCount the tables that it deleted as corrupt or wrong
  * @param diskRefusalCount how often it lacked the disk space for a table
- * @param restartCount how often a report that it coordinated started again without a table
  */
 public record ServingStatus(
     int pendingCount,
@@ -17,4 +18,4 @@ public record ServingStatus(
     long buildCount,
     long corruptCount,
     long diskRefusalCount,
-    long restartCount) {}
+    RoutingStatus routing) {}

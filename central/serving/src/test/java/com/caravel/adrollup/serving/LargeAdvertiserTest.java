@@ -77,6 +77,6 @@ class LargeAdvertiserTest {
             .isPositive();
       }
     }
-    assertThat(cluster.sumStatuses(ServingStatus::restartCount)).isZero();
+    assertThat(cluster.sumStatuses(status -> status.routing().restartCount())).isZero();
   }
 }

@@ -81,7 +81,7 @@ class ServingLifecycleTest {
             .isZero();
       }
     }
-    assertThat(cluster.sumStatuses(ServingStatus::restartCount)).isZero();
+    assertThat(cluster.sumStatuses(status -> status.routing().restartCount())).isZero();
   }
 
   @Test
@@ -151,7 +151,7 @@ class ServingLifecycleTest {
           .put("value", 0);
       assertThat(listPublishers(negative)).containsExactly("publisher-1");
     }
-    assertThat(cluster.sumStatuses(ServingStatus::restartCount)).isZero();
+    assertThat(cluster.sumStatuses(status -> status.routing().restartCount())).isZero();
   }
 
   @Test
@@ -165,7 +165,7 @@ class ServingLifecycleTest {
             .toList());
 
     assertThat(countServingRows(COORDINATOR, LARGE)).isPositive();
-    assertThat(cluster.sumStatuses(ServingStatus::restartCount)).isEqualTo(1);
+    assertThat(cluster.sumStatuses(status -> status.routing().restartCount())).isEqualTo(1);
   }
 
   @Test
@@ -266,7 +266,7 @@ class ServingLifecycleTest {
       cluster.startNode(holder);
       cluster.simulation.runFor(10 * ServingCluster.ROUND_MS);
     }
-    assertThat(cluster.sumStatuses(ServingStatus::restartCount)).isZero();
+    assertThat(cluster.sumStatuses(status -> status.routing().restartCount())).isZero();
   }
 
   @Test
@@ -292,7 +292,13 @@ class ServingLifecycleTest {
         cluster.simulation.runFor(7 * ServingCluster.ROUND_MS);
       }
     }
-    assertThat(cluster.sumStatuses(ServingStatus::restartCount)).isPositive();
+    assertThat(cluster.sumStatuses(status -> status.routing().restartCount())).isZero();
+    assertThat(
+            cluster
+                .simulation
+                .await(cluster.getNode(coordinator).queries().fetchStatus())
+                .hedgeCount())
+        .isPositive();
   }
 
   @Test

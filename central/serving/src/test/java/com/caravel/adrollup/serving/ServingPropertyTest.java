@@ -59,11 +59,12 @@ class ServingPropertyTest {
             .with("striped_query_cost", seed % 3 == 1 ? "0ms" : "1h")
             .with("max_fan_out", seed % 6 == 2 ? "2" : "32");
     ServingCluster cluster =
-        new ServingCluster(seed, 1 + seed % 3, settings, seed % 2 == 0 ? 1_500 : 1 << 20);
+        new ServingCluster(
+            seed, 1 + seed % 3, settings, seed % 2 == 0 ? 1_500 >> (seed % 3) : 1 << 20);
     EventGenerator generator = new EventGenerator(CATALOG, EVENT_COUNT + seed, START_MS, END_MS);
     cluster.foldEvents(
         LongStream.range(0, EVENT_COUNT)
-            .mapToObj(index -> createEvent(generator, index, random))
+            .mapToObj(index -> createEvent(generator, index, seed % 4 < 2, random))
             .toList());
     cluster.sealDays();
     cluster.waitForTables();
@@ -87,15 +88,18 @@ class ServingPropertyTest {
       disturbTables(cluster, random);
       cluster.simulation.runFor(random.nextLong(6 * ServingCluster.ROUND_MS));
     }
+    cluster.simulation.runFor(ServingCluster.ROUND_MS);
+    assertThat(cluster.sumStatuses(status -> status.routing().outputCount())).isZero();
     assertThat(servedCount).isGreaterThan(STEP_COUNT * QUERIES_PER_STEP / 4);
   }
 
-  /** Several publishers share a placement, and several campaigns a creative. */
-  private static Event createEvent(EventGenerator generator, long index, RandomGenerator random) {
+  /** With {@code sharesValues}, publishers share placements, and campaigns share creatives. */
+  private static Event createEvent(
+      EventGenerator generator, long index, boolean sharesValues, RandomGenerator random) {
     EventBuilder event =
         generator.getAdvertiserEvent(index, RANKS[random.nextInt(RANKS.length)]).toBuilder();
     event.setEventId("event-" + index).setEventTimeMs(random.nextLong(START_MS, END_MS));
-    if (random.nextInt(4) == 0) {
+    if (random.nextInt(4) == 0 && sharesValues) {
       event.setPlacement("shared-" + random.nextInt(3)).setCreative(random.nextInt(3));
     }
     if (random.nextInt(8) == 0) {

@@ -55,6 +55,14 @@ public final class ServingFeature implements Feature {
     sink.addCounter(
         "adrollup_serving_restarts_total",
         "Attempts of reports that could not use a serving table, and started again.",
-        status.restartCount());
+        status.routing().restartCount());
+    sink.addCounter(
+        "adrollup_serving_queries_total",
+        "Queries that this node has planned with serving tables.",
+        status.routing().reportCount());
+    sink.addCounter(
+        "adrollup_serving_sent_chunks_total",
+        "Chunks of groups that this node has sent to the nodes that finish them.",
+        status.routing().sentChunkCount());
   }
 }

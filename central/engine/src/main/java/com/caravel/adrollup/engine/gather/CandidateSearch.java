@@ -149,7 +149,9 @@ record CandidateSearch(ReportSearch search, Subquery subquery) {
     // The filter travels in every request, with a byte per candidate.
     int maxCount = rounds.limits.maxRoundRowCount();
     HashRanges ranges = new HashRanges(rounds, source, selection, counts);
-    if (source.having().isEmpty() && HashRanges.findMaxGroupCount(counts) > maxCount) {
+    // Ranking all groups in place is faster than passing many candidates through this node.
+    if (rounds.mayFinishAtSources()
+        || (source.having().isEmpty() && HashRanges.findMaxGroupCount(counts) > maxCount)) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     Queue<int[]> hashes = new ConcurrentLinkedQueue<>();

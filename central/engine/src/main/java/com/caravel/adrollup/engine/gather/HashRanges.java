@@ -161,7 +161,7 @@ final class HashRanges {
     ranges.reversed().forEach(pendingRanges::addFirst);
   }
 
-  private static long countGroups(PartialResult result) {
+  static long countGroups(PartialResult result) {
     return result.getRowCount() + result.getOmittedGroupCount();
   }
 }

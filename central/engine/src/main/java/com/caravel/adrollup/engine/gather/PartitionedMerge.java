@@ -54,11 +54,17 @@ final class PartitionedMerge {
             return CompletableFuture.completedFuture(buildReport());
           }
           checkRowCount(query.having().isEmpty() ? HashRanges.findMaxGroupCount(results) : 0);
-          HashRanges ranges = new HashRanges(rounds, query, allGroups, results);
-          return rounds.continueOnPool(
-              ranges.forEachRange(range -> mergeRange(ranges, range)),
-              _ -> CompletableFuture.completedFuture(buildReport()));
+          List<Long> groupCounts = results.stream().map(HashRanges::countGroups).toList();
+          return rounds.mergeRemotely(
+              sources -> sources.exchangeGroups(subquery, maxRowCount, groupCounts),
+              () -> mergeRanges(new HashRanges(rounds, query, allGroups, results)));
         });
+  }
+
+  private CompletableFuture<PartialResult> mergeRanges(HashRanges ranges) {
+    return rounds.continueOnPool(
+        ranges.forEachRange(range -> mergeRange(ranges, range)),
+        _ -> CompletableFuture.completedFuture(buildReport()));
   }
 
   private CompletableFuture<Boolean> mergeRange(HashRanges ranges, GroupSelection range) {

@@ -3,6 +3,9 @@ package com.caravel.adrollup.engine.gather;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.engine.schedule.Job;
+import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.SortKey;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.MemoryBudget;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +59,27 @@ public record ReportGatherer(
         EXTRA_LEADING_ROW_COUNT,
         MemoryBudget.RESPONSES.getBytes(),
         (_, _) -> {});
+  }
+
+  /** Returns the number of groups with which a guess at a top-{@code limit} starts. */
+  public int getFirstFetchRowCount(int limit) {
+    return Math.clamp(2L * limit + extraLeadingRowCount, 0, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Returns whether a search of {@code query} over several shards starts with each one's {@link
+   * #getFirstFetchRowCount} leading groups by a descending sum.
+   */
+  public boolean startsWithLeadingGroups(ReportQuery query, int shardCount) {
+    return !query.groupBy().isEmpty()
+        && query.having().isEmpty()
+        && !query.options().rowCount()
+        && query.limit() > 0
+        && getFirstFetchRowCount(query.limit()) <= maxRoundRowCount / shardCount
+        && query.getTotalOrder().getFirst() instanceof SortKey(Metric metric, boolean descending)
+        && descending
+        && !metric.isRatio()
+        && SemiJoin.findFor(new Subquery(query)).isEmpty();
   }
 
   /**

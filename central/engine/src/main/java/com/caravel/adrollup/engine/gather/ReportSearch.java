@@ -66,9 +66,14 @@ record ReportSearch(ShardRounds rounds, int maxRowCount) {
   CompletableFuture<PartialResult> mergeAllGroups(Subquery subquery) {
     boolean fitsInRound =
         Math.min(subquery.query().limit(), maxRowCount) <= rounds.maxFetchRowCount;
-    return isOnOneShard(subquery.query()) && fitsInRound
-        ? rounds.fetchRound(subquery.selectReport(maxRowCount)).thenApply(List::getFirst)
-        : new PartitionedMerge(subquery, rounds, maxRowCount).mergeReport();
+    if (isOnOneShard(subquery.query()) && fitsInRound) {
+      return rounds.fetchRound(subquery.selectReport(maxRowCount)).thenApply(List::getFirst);
+    }
+    PartitionedMerge merge = new PartitionedMerge(subquery, rounds, maxRowCount);
+    return rounds.mayFinishAtSources()
+        ? rounds.mergeRemotely(
+            sources -> sources.finishAtSources(subquery, maxRowCount), merge::mergeReport)
+        : merge.mergeReport();
   }
 
   private CompletableFuture<PartialResult> searchGroups(Subquery subquery) {

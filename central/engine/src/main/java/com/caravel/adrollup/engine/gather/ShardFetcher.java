@@ -2,7 +2,9 @@ package com.caravel.adrollup.engine.gather;
 
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.model.query.ReportQuery;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,6 +26,31 @@ public interface ShardFetcher {
   default Optional<CompletableFuture<PartialResult>> delegateMerge(
       int shardIndex, GroupSelection selection) {
     return Optional.empty();
+  }
+
+  /** Returns false if {@link #finishAtSources} always declines. Thread-safe. */
+  default boolean mayFinishAtSources() {
+    return false;
+  }
+
+  /**
+   * Returns the rows of {@code report}, if the nodes that have most of the events can rank their
+   * groups in place. Fails with {@code result_too_large} beyond {@code maxRowCount}. Called on the
+   * event loop.
+   */
+  default CompletableFuture<Optional<PartialResult>> finishAtSources(
+      Subquery report, int maxRowCount) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  /**
+   * Works like {@link #finishAtSources}, if the sources can send all of their groups to many nodes.
+   *
+   * @param groupCounts the number of groups of each source
+   */
+  default CompletableFuture<Optional<PartialResult>> exchangeGroups(
+      Subquery report, int maxRowCount, List<Long> groupCounts) {
+    return CompletableFuture.completedFuture(Optional.empty());
   }
 
   /**

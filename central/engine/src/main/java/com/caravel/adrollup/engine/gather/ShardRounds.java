@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -59,12 +60,17 @@ final class ShardRounds {
    * and the report's own scope, and must end before another starts.
    */
   CompletableFuture<List<PartialResult>> fetchRound(GroupSelection selection) {
+    return fetchRound(selection, listShardIndexes());
+  }
+
+  private CompletableFuture<List<PartialResult>> fetchRound(
+      GroupSelection selection, List<Integer> shardIndexes) {
     return CompletableFuture.completedFuture(selection)
         .thenComposeAsync(
             _ ->
                 Futures.collectAll(
-                    IntStream.range(0, shardCount)
-                        .mapToObj(shardIndex -> fetchGroups(shardIndex, selection))
+                    shardIndexes.stream()
+                        .map(shardIndex -> fetchGroups(shardIndex, selection))
                         .toList()),
             limits.loop())
         .thenApply(this::recordResults);
@@ -103,6 +109,22 @@ final class ShardRounds {
             limits.loop());
   }
 
+  /** Returns the result of {@code merge} on the event loop, and else that of {@code fallback}. */
+  CompletableFuture<PartialResult> mergeRemotely(
+      Function<ShardFetcher, CompletableFuture<Optional<PartialResult>>> merge,
+      Supplier<CompletableFuture<PartialResult>> fallback) {
+    return continueOnPool(
+        CompletableFuture.completedFuture(fetcher).thenComposeAsync(merge, limits.loop()),
+        rows ->
+            rows.map(this::recordStats)
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(fallback));
+  }
+
+  boolean mayFinishAtSources() {
+    return fetcher.mayFinishAtSources();
+  }
+
   <S, T> CompletableFuture<T> continueOnPool(
       CompletableFuture<S> future, Function<S, CompletableFuture<T>> continuation) {
     return future.thenCompose(value -> job.composeTask(() -> continuation.apply(value)));
@@ -115,19 +137,27 @@ final class ShardRounds {
   CompletableFuture<PartialResult> lookUpGroups(Subquery subquery, PartialResult candidates) {
     return candidates.getRowCount() == 0
         ? CompletableFuture.completedFuture(PartialResult.createEmpty(subquery.query()))
-        : lookUpGroups(subquery.selectLookup(candidates))
-            .thenApply(found -> found.filterRows(ResultMerger.matchGroups(found, candidates)));
+        : lookUpGroups(subquery, candidates, listShardIndexes());
   }
 
-  private CompletableFuture<PartialResult> lookUpGroups(GroupSelection lookup) {
-    return runRound(
-        lookup,
+  /** Returns the sum of the parts on {@code shardIndexes} of those groups, which are not none. */
+  CompletableFuture<PartialResult> lookUpGroups(
+      Subquery subquery, PartialResult candidates, List<Integer> shardIndexes) {
+    GroupSelection lookup = subquery.selectLookup(candidates);
+    return continueOnPool(
+        fetchRound(lookup, shardIndexes),
         results -> {
           if (results.stream().anyMatch(PartialResult::isTruncated)) {
             throw ResultFinisher.createTooLargeError(lookup.maxRowCount());
           }
-          return CompletableFuture.completedFuture(ResultMerger.mergeResults(results));
+          PartialResult found = ResultMerger.mergeResults(results);
+          return CompletableFuture.completedFuture(
+              found.filterRows(ResultMerger.matchGroups(found, candidates)));
         });
+  }
+
+  private List<Integer> listShardIndexes() {
+    return IntStream.range(0, shardCount).boxed().toList();
   }
 
   CompletableFuture<Void> reportProgress(MergeProgress progress) {
@@ -166,7 +196,7 @@ final class ShardRounds {
 
   /** Returns the number of groups with which a guess at a top-{@code limit} starts. */
   int getFirstFetchRowCount(int limit) {
-    return Math.clamp(2L * limit + limits.extraLeadingRowCount(), 0, Integer.MAX_VALUE);
+    return limits.getFirstFetchRowCount(limit);
   }
 
   /** Returns the rows that the shards have read in all rounds. */
@@ -178,8 +208,13 @@ final class ShardRounds {
     if (firstResults.isEmpty()) {
       firstResults = results;
     }
-    results.forEach(result -> stats = stats.plus(result.getStats()));
+    results.forEach(this::recordStats);
     return results;
+  }
+
+  private synchronized PartialResult recordStats(PartialResult result) {
+    stats = stats.plus(result.getStats());
+    return result;
   }
 
   private CompletableFuture<PartialResult> fetchGroups(int shardIndex, GroupSelection selection) {

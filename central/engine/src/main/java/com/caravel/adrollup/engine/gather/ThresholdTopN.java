@@ -1,19 +1,10 @@
 package com.caravel.adrollup.engine.gather;
 
 import com.caravel.adrollup.engine.result.PartialResult;
-import com.caravel.adrollup.engine.result.ResultFinisher;
-import com.caravel.adrollup.engine.result.ResultMerger;
 import com.caravel.adrollup.engine.result.Subquery;
-import com.caravel.adrollup.model.query.Metric;
-import com.caravel.adrollup.model.query.ReportQuery;
-import com.caravel.adrollup.model.query.SortKey;
-import java.math.BigInteger;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 
 /**
  * Finds an exact top-N over several shards with the threshold algorithm. Every shard returns its
@@ -46,7 +37,8 @@ record ThresholdTopN(Subquery subquery, ShardRounds rounds) {
 
   private CompletableFuture<Optional<PartialResult>> proveReport(
       List<PartialResult> results, int fetchRowCount) {
-    return rankCandidates(results)
+    return new LeadingCandidates(subquery, rounds, results)
+        .rankCandidates()
         .thenCompose(
             report -> {
               boolean isProven =
@@ -65,78 +57,5 @@ record ThresholdTopN(Subquery subquery, ShardRounds rounds) {
                   ? searchLeadingGroups(fetchRowCount * GROWTH_FACTOR)
                   : CompletableFuture.completedFuture(Optional.empty());
             });
-  }
-
-  /** Returns the report over the groups that some shard returned. */
-  private CompletableFuture<PartialResult> rankCandidates(List<PartialResult> results) {
-    ReportQuery query = subquery.query();
-    ResultMerger merger = new ResultMerger(results);
-    PartialResult candidates = merger.buildResult();
-    List<BitSet> omittedRows = findOmittedRows(results, merger, candidates.getRowCount());
-    BitSet inexactRows = new BitSet();
-    omittedRows.forEach(inexactRows::or);
-    PartialResult exactGroups = candidates.filterRows(row -> !inexactRows.get(row));
-    PartialResult report = ResultFinisher.finishReport(query, exactGroups);
-    IntPredicate mayEnterReport = createBoundPredicate(report, candidates, results, omittedRows);
-    PartialResult incompleteGroups =
-        candidates.filterRows(row -> inexactRows.get(row) && mayEnterReport.test(row));
-    return incompleteGroups.getRowCount() == 0
-        ? CompletableFuture.completedFuture(report)
-        : rounds
-            .lookUpGroups(subquery, incompleteGroups)
-            .thenApply(
-                found ->
-                    ResultFinisher.finishReport(
-                        query, ResultMerger.mergeResults(List.of(exactGroups, found))));
-  }
-
-  /** Returns, for each shard, the candidates that it may hold but did not return. */
-  private static List<BitSet> findOmittedRows(
-      List<PartialResult> results, ResultMerger merger, int candidateCount) {
-    List<BitSet> omittedRows = new ArrayList<>();
-    int inputRow = 0;
-    for (PartialResult result : results) {
-      BitSet omitted = new BitSet();
-      omitted.set(0, candidateCount, result.isTruncated());
-      for (int row = 0; row < result.getRowCount(); row++) {
-        omitted.clear(merger.getMergedRow(inputRow++));
-      }
-      omittedRows.add(omitted);
-    }
-    return omittedRows;
-  }
-
-  /**
-   * Tests whether the parts that shards omitted can lift a candidate to the last row of {@code
-   * report}.
-   */
-  private IntPredicate createBoundPredicate(
-      PartialResult report,
-      PartialResult candidates,
-      List<PartialResult> results,
-      List<BitSet> omittedRows) {
-    SortKey first = subquery.query().orderBy().getFirst();
-    if (!report.isTruncated() || ((Metric) first.field()).isRatio()) {
-      return _ -> true;
-    }
-    BigInteger requiredScore = OmittedGroupBounds.getScore(report, report.getRowCount() - 1, first);
-    List<BigInteger> maxPartScores =
-        results.stream()
-            .map(
-                result ->
-                    result.isTruncated()
-                        ? OmittedGroupBounds.getScore(result, result.getRowCount() - 1, first)
-                            .max(BigInteger.ZERO)
-                        : BigInteger.ZERO)
-            .toList();
-    return row -> {
-      BigInteger maxScore = OmittedGroupBounds.getScore(candidates, row, first);
-      for (int shardIndex = 0; shardIndex < results.size(); shardIndex++) {
-        if (omittedRows.get(shardIndex).get(row)) {
-          maxScore = maxScore.add(maxPartScores.get(shardIndex));
-        }
-      }
-      return maxScore.compareTo(requiredScore) >= 0;
-    };
   }
 }

@@ -125,6 +125,21 @@ public record GroupSelection(
         Kind.UNORDERED, newMaxRowCount, start, end, List.of(), shape, scope, null);
   }
 
+  /** Returns this selection of only the groups whose hash is also in [start, end). */
+  public GroupSelection intersectHashRange(int start, int end) {
+    int newStart = Math.max(hashStart, start);
+    int newEnd = Math.max(newStart, Math.min(hashEnd, end));
+    return new GroupSelection(kind, maxRowCount, newStart, newEnd, hashes, shape, scope, ranking);
+  }
+
+  /**
+   * Returns this {@link Kind#UNORDERED} selection as a {@link Kind#PROBE} that checks no amount.
+   */
+  public GroupSelection toProbe() {
+    return new GroupSelection(
+        Kind.PROBE, maxRowCount, hashStart, hashEnd, hashes, shape, scope, null);
+  }
+
   public GroupSelection withShapeOf(ReportQuery query) {
     return new GroupSelection(
         kind, maxRowCount, hashStart, hashEnd, hashes, QueryShape.of(query), scope, null);

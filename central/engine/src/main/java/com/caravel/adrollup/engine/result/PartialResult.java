@@ -118,6 +118,12 @@ public final class PartialResult {
     return column;
   }
 
+  public boolean hasNegativeSums() {
+    return sums.values().stream()
+        .anyMatch(
+            column -> IntStream.range(0, rowCount).anyMatch(row -> column.getDouble(row) < 0));
+  }
+
   /** Returns a ratio metric's value, or NaN for null. */
   public double getRatio(Metric metric, int row) {
     return metric.computeRatio(

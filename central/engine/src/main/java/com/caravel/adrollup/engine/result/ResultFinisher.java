@@ -28,17 +28,23 @@ public final class ResultFinisher {
     return sortRows(query, applyHaving(query, groups), query.limit());
   }
 
-  /** Returns the report of the events of all {@code reports}, no two of which share a group. */
+  /**
+   * Returns the report of the events of all {@code reports}, no two of which share a group. Fails
+   * with {@code result_too_large} beyond {@code maxRowCount} rows.
+   */
   public static PartialResult combineDisjointReports(
-      ReportQuery query, List<PartialResult> reports) {
+      ReportQuery query, List<PartialResult> reports, int maxRowCount) {
+    if (reports.size() == 1) {
+      return reports.getFirst();
+    }
     PartialResult groups =
         ResultMerger.mergeResults(reports)
             .withOmittedGroupCount(
                 reports.stream().mapToLong(PartialResult::getOmittedGroupCount).sum())
-            .withStats(
-                reports.stream()
-                    .map(PartialResult::getStats)
-                    .reduce(ScanStats.NONE, ScanStats::plus));
+            .withStats(ScanStats.sumStats(reports));
+    if (Math.min(groups.getRowCount(), query.limit()) > maxRowCount) {
+      throw createTooLargeError(maxRowCount);
+    }
     return sortRows(query, groups, query.limit());
   }
 

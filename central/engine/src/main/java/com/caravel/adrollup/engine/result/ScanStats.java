@@ -1,5 +1,7 @@
 package com.caravel.adrollup.engine.result;
 
+import java.util.List;
+
 /** About how many stored rows, and bytes of files, a query read. */
 public record ScanStats(
     long rawRowCount, long rollupRowCount, long servingRowCount, long byteCount) {
@@ -8,6 +10,10 @@ public record ScanStats(
   /** Creates the statistics of a scan that read no serving table. */
   public ScanStats(long rawRowCount, long rollupRowCount, long byteCount) {
     this(rawRowCount, rollupRowCount, 0, byteCount);
+  }
+
+  public static ScanStats sumStats(List<PartialResult> results) {
+    return results.stream().map(PartialResult::getStats).reduce(NONE, ScanStats::plus);
   }
 
   public ScanStats plus(ScanStats other) {

@@ -14,7 +14,6 @@ import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.JobControl;
 import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.query.ReportQuery;
-import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.admission.ShardTask;
 import com.caravel.adrollup.query.session.ClusterSession;
 import com.caravel.adrollup.query.session.Codec;
@@ -22,6 +21,7 @@ import com.caravel.adrollup.query.session.DayStripe;
 import com.caravel.adrollup.query.session.ShardOperation;
 import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.query.settings.QuerySettings;
+import com.caravel.adrollup.store.ScanSource;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -29,11 +29,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Aggregates a query's events into groups, on one shard or across a session. */
 public final class GroupOperation extends ShardOperation<GroupSelection, PartialResult> {
   private static final int TYPICAL_ROW_BYTES = 96;
+
+  public static final Codec<PartialResult> RESULT_CODEC =
+      new Codec<>(PartialResultCodec::encodeResult, PartialResultCodec::decodeResult);
 
   private final NodeEnvironment environment;
   private final ShardEngine engine;
@@ -41,14 +45,10 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
   /** The plans of open sessions, which their later rounds reuse. Never iterated. */
   private final Map<PlanKey, ShardPlan> plans = new HashMap<>();
 
-  private record PlanKey(
-      StoreSnapshot snapshot, ReportQuery query, List<TimeRange> excludedRanges) {}
+  private record PlanKey(StoreSnapshot snapshot, ReportQuery query, Object sourceKey) {}
 
   public GroupOperation(NodeEnvironment environment, ShardEngine engine) {
-    super(
-        "groups",
-        GroupSelection.class,
-        new Codec<>(PartialResultCodec::encodeResult, PartialResultCodec::decodeResult));
+    super("groups", GroupSelection.class, RESULT_CODEC);
     this.environment = environment;
     this.engine = engine;
   }
@@ -62,33 +62,22 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
   CompletableFuture<PartialResult> gatherRows(
       ReportQuery query, GroupSources sources, ClusterSession session) {
     int maxRowCount = environment.settings().get(QuerySettings.MAX_RESULT_ROWS);
-    int sourceCount = sources.getSourceCount();
-    if (sourceCount == 1
-        || !sources.hasDisjointGroups()
-        || (long) query.limit() * sourceCount > maxRowCount) {
-      return engine.gatherReport(
-          new Subquery(query),
-          maxRowCount,
-          sourceCount,
-          sources,
-          session.getCancellation(),
-          session::getMergePriority);
-    }
+    Subquery report = new Subquery(query);
+    Supplier<CompletableFuture<PartialResult>> search =
+        () ->
+            engine.gatherReport(
+                report,
+                maxRowCount,
+                sources.getSourceCount(),
+                sources,
+                session.getCancellation(),
+                session::getMergePriority);
     // No group is exchanged: each source finds its own leading rows, whatever the order.
-    return Futures.collectAll(
-            IntStream.range(0, sourceCount)
-                .mapToObj(
-                    index ->
-                        engine.gatherReport(
-                            new Subquery(query),
-                            maxRowCount,
-                            1,
-                            (_, selection) -> sources.fetchGroups(index, selection),
-                            session.getCancellation(),
-                            session::getMergePriority))
-                .toList())
-        .thenCompose(
-            reports -> engine.runTask(() -> ResultFinisher.combineDisjointReports(query, reports)));
+    return sources.hasDisjointGroups()
+        ? sources
+            .finishAtSources(report, maxRowCount)
+            .thenCompose(rows -> rows.map(CompletableFuture::completedFuture).orElseGet(search))
+        : search.get();
   }
 
   /**
@@ -127,25 +116,31 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
       StoreSnapshot snapshot,
       DayStripe stripe,
       JobControl planningControl) {
-    return planRangeTask(request, snapshot, stripe, List.of(), planningControl);
+    return planSourceTask(
+        request,
+        snapshot,
+        stripe,
+        () -> CompletableFuture.completedFuture(stripe.restrictSource(snapshot)),
+        planningControl);
   }
 
   /**
-   * Works like {@link #planStripeTask}, without the events of the ascending {@code excludedRanges}.
+   * Works like {@link #planStripeTask} on some of the rows of {@code snapshot}.
+   *
+   * @param sourceKey is equal in the calls of a session for which {@code source} has the same rows
    */
-  public CompletableFuture<ShardTask<PartialResult>> planRangeTask(
+  public CompletableFuture<ShardTask<PartialResult>> planSourceTask(
       ShardRequest<GroupSelection> request,
       StoreSnapshot snapshot,
-      DayStripe stripe,
-      List<TimeRange> excludedRanges,
+      Object sourceKey,
+      Supplier<CompletableFuture<ScanSource>> source,
       JobControl planningControl) {
-    PlanKey key = new PlanKey(snapshot, request.query(), excludedRanges);
+    PlanKey key = new PlanKey(snapshot, request.query(), sourceKey);
     ShardPlan knownPlan = plans.get(key);
     return (knownPlan == null
-            ? engine.planQuery(
-                request.query(),
-                stripe.restrictSource(RangeSource.excludeRanges(snapshot, excludedRanges)),
-                planningControl)
+            ? source
+                .get()
+                .thenCompose(rows -> engine.planQuery(request.query(), rows, planningControl))
             : CompletableFuture.completedFuture(knownPlan))
         .thenApply(
             plan ->

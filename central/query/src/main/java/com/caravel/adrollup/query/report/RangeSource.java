@@ -15,17 +15,6 @@ import java.util.stream.Stream;
  * @param ranges disjoint and ascending
  */
 public record RangeSource(ScanSource source, List<TimeRange> ranges) implements ScanSource {
-  private static final TimeRange ALL_TIMES = new TimeRange(Long.MIN_VALUE, Long.MAX_VALUE);
-
-  /**
-   * Returns the rows of {@code source} outside the disjoint and ascending {@code excludedRanges}.
-   */
-  static ScanSource excludeRanges(ScanSource source, List<TimeRange> excludedRanges) {
-    return excludedRanges.isEmpty()
-        ? source
-        : new RangeSource(source, ALL_TIMES.subtractRanges(excludedRanges));
-  }
-
   /** Sorts disjoint {@code ranges}, and joins the adjacent ones. */
   public static List<TimeRange> joinRanges(Stream<TimeRange> ranges) {
     List<TimeRange> joined = new ArrayList<>();

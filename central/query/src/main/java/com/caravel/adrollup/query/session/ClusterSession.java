@@ -197,6 +197,26 @@ public final class ClusterSession {
     }
   }
 
+  /** Records a call outside of the targets, which earns its share of a hedge. */
+  public void recordFirstCall() {
+    manager.getRetryBudget().recordFirstCall();
+  }
+
+  /** Returns whether the node's budget allows a hedge of such a call, and counts it. */
+  public boolean tryAcquireHedge() {
+    boolean isAllowed = !options.background() && manager.getRetryBudget().tryAcquireHedges(1);
+    if (isAllowed) {
+      manager.countHedge();
+    }
+    return isAllowed;
+  }
+
+  /** Records that such a call is repeated after a failure. */
+  public void recordFailover() {
+    manager.countFailover();
+    manager.getRetryBudget().recordRequiredRetry();
+  }
+
   /** Returns the results of all targets, or the first failure. */
   public <P, R> CompletableFuture<List<R>> callAllTargets(
       ShardOperation<P, R> operation, ShardRequest<P> request) {

@@ -11,8 +11,8 @@ final class Exclusions {
   /** The holders that have failed. */
   final Set<String> nodes = new HashSet<>();
 
-  /** Whether the shards answer for the edges, instead of sending them with the deltas. */
-  boolean edges;
-
   boolean allTables;
+
+  /** The number of attempts that could not use a table. */
+  int restartCount;
 }

@@ -1,17 +1,21 @@
 package com.caravel.adrollup.serving.routing;
 
+import com.caravel.adrollup.engine.gather.ReportGatherer;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.settings.QuerySettings;
+import com.caravel.adrollup.serving.exchange.ChunkStore;
 import com.caravel.adrollup.serving.lifecycle.LayoutCatalog;
-import com.caravel.adrollup.serving.shard.DeltaOperation;
 import com.caravel.adrollup.transport.NodeEnvironment;
 
 /** The components of a node that its reports use to read tables. */
-public record RoutingContext(
+record RoutingContext(
     QueryService queries,
     LayoutCatalog catalog,
-    DeltaOperation deltaOperation,
-    RoutingState state) {
+    RoutingState state,
+    TableDirectory directory,
+    ChunkStore chunks,
+    ConfirmOperation confirmOperation,
+    PartOperation partOperation) {
   private static final int MAX_DELTA_ROW_COUNT = 250_000;
   private static final int RESULT_ROWS_PER_DELTA_ROW = 4;
 
@@ -21,6 +25,15 @@ public record RoutingContext(
         environment().settings().get(QuerySettings.MAX_RESULT_ROWS) / RESULT_ROWS_PER_DELTA_ROW,
         1,
         MAX_DELTA_ROW_COUNT);
+  }
+
+  ReportGatherer getLimits() {
+    return queries.getEngine().getGatherer();
+  }
+
+  /** Returns whether a node is probably down. */
+  boolean isSuspect(String nodeName) {
+    return state.wasSilent(nodeName) || !catalog.isReachable(nodeName);
   }
 
   NodeEnvironment environment() {

@@ -1,6 +1,6 @@
 package com.caravel.adrollup.serving.routing;
 
-import com.caravel.adrollup.store.RowDigest;
+import com.caravel.adrollup.serving.shard.TableSpan;
 import com.caravel.adrollup.transport.Clock;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -9,11 +9,11 @@ import java.util.SequencedMap;
  * What this coordinator has recently seen fail, so that not every report repeats the attempt. It
  * affects only speed. Confined to the event loop.
  */
-public final class RoutingState {
+final class RoutingState {
   private static final long MEMORY_MS = 5_000;
 
   /** A table's claim that the shards did not confirm. */
-  private record Claim(long advertiser, long dayStartMs, RowDigest digest) {}
+  private record Claim(long advertiser, TableSpan span) {}
 
   private final Clock clock;
 
@@ -22,27 +22,36 @@ public final class RoutingState {
 
   private final SequencedMap<String, Long> failureTimesByNode = new LinkedHashMap<>();
 
+  private long reportCount;
   private long restartCount;
 
-  public RoutingState(Clock clock) {
+  RoutingState(Clock clock) {
     this.clock = clock;
   }
 
   /** Returns how often a report has started again because it could not use a table. */
-  public long getRestartCount() {
+  long getRestartCount() {
     return restartCount;
+  }
+
+  long getReportCount() {
+    return reportCount;
+  }
+
+  void countReport() {
+    reportCount++;
   }
 
   void countRestart() {
     restartCount++;
   }
 
-  void recordUnconfirmed(long advertiser, long dayStartMs, RowDigest digest) {
-    failureTimesByClaim.putLast(new Claim(advertiser, dayStartMs, digest), clock.getMonotonicMs());
+  void recordUnconfirmed(long advertiser, TableSpan span) {
+    failureTimesByClaim.putLast(new Claim(advertiser, span), clock.getMonotonicMs());
   }
 
-  boolean wasUnconfirmed(long advertiser, long dayStartMs, RowDigest digest) {
-    return hasRecentFailure(failureTimesByClaim, new Claim(advertiser, dayStartMs, digest));
+  boolean wasUnconfirmed(long advertiser, TableSpan span) {
+    return hasRecentFailure(failureTimesByClaim, new Claim(advertiser, span));
   }
 
   void recordSilence(String nodeName) {

@@ -4,175 +4,168 @@ import com.caravel.adrollup.engine.gather.MergeProgress;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ScanStats;
-import com.caravel.adrollup.model.error.ErrorCategory;
-import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.report.GroupSources;
-import com.caravel.adrollup.query.session.ClusterSession;
-import com.caravel.adrollup.query.session.ShardRequest;
-import com.caravel.adrollup.serving.routing.TableProtocol.ScanParameters;
-import com.caravel.adrollup.serving.routing.TableProtocol.TableScan;
-import com.caravel.adrollup.serving.shard.Deltas;
-import com.caravel.adrollup.serving.shard.ShardSources;
-import com.caravel.adrollup.transport.Futures;
-import java.nio.ByteBuffer;
+import com.caravel.adrollup.serving.shard.DigestMap;
+import com.caravel.adrollup.serving.shard.TableSpan;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
- * The sources of a {@link TablePlan}: the shards, if they answer for some times, and then the
- * holders. No holder is called before the shards' snapshots have confirmed every table, and each
- * call carries those snapshots' deltas. Confined to the event loop.
+ * The sources of a confirmed {@link TablePlan}: the kept shards, the coordinator's own groups of
+ * the other shards, and the slots. The <i>primary</i> layer has the most events. If its slots share
+ * no group, they add the coordinator's groups, which are then no source. Create it on any thread,
+ * and use it on the event loop.
  */
 final class ServingSources implements GroupSources {
-  private static final String MEMORY_EXCEEDED = "query_memory_exceeded";
-
-  private final RoutingContext context;
-  private final ClusterSession session;
+  private final ReportRoute route;
   private final TablePlan plan;
-  private final Exclusions exclusions;
-  private final Function<String, ServiceException> restarter;
-  private final ShardSources shards;
-  private final int shardSourceCount;
-  private @Nullable CompletableFuture<Map<String, List<ByteBuffer>>> deltasByNode;
+  private final ShardParts shards;
 
-  /** The shards' work for the deltas, until a holder's result has reported it. */
-  private ScanStats unreportedStats = ScanStats.NONE;
+  /** The primary layer is the first. */
+  private final List<LayerScanner> layers = new ArrayList<>();
 
-  /**
-   * Creates sources that add to {@code exclusions} before they pass a reason to {@code restarter}.
-   */
+  private final boolean hasLocalSource;
+  private final List<Function<GroupSelection, CompletableFuture<PartialResult>>> sources =
+      new ArrayList<>();
+  private final GroupExchange exchange;
+
+  /** The shards' work in their first call, until a result has reported it. */
+  private ScanStats unreportedStats;
+
   ServingSources(
-      RoutingContext context,
-      ClusterSession session,
+      ReportRoute route,
       TablePlan plan,
-      Exclusions exclusions,
-      Function<String, ServiceException> restarter) {
-    this.context = context;
-    this.session = session;
+      ConfirmOperation.Parameters parameters,
+      List<Confirmation> confirmations) {
+    this.route = route;
     this.plan = plan;
-    this.exclusions = exclusions;
-    this.restarter = restarter;
-    shards =
-        new ShardSources(
-            context.deltaOperation(),
-            session,
-            plan.query,
-            plan.scopes,
-            Math.ceilDiv(context.getMaxDeltaRowCount(), session.getShardCount()));
-    shardSourceCount = plan.readsShards ? shards.getSourceCount() : 0;
+    Confirmation sum =
+        Confirmation.sumConfirmations(
+            confirmations.stream()
+                .map(part -> part.groups().isTruncated() ? part.removeGroups() : part)
+                .toList());
+    unreportedStats = ScanStats.sumStats(sum.deltas()).plus(sum.groups().getStats());
+    shards = new ShardParts(route, plan, parameters, confirmations, sum.groups());
+    addLayers(sum);
+    boolean isDisjoint = layers.getFirst().layer.hasDisjointGroups(plan.query);
+    hasLocalSource = !isDisjoint && shards.localGroups.getRowCount() > 0;
+    for (int index = 0; index < shards.getKeptCount(); index++) {
+      int keptIndex = index;
+      sources.add(selection -> shards.fetchGroups(keptIndex, selection));
+    }
+    if (hasLocalSource) {
+      sources.add(this::selectLocalGroups);
+    }
+    layers.forEach(this::addSlots);
+    exchange = new GroupExchange(route, plan, shards, layers, hasLocalSource);
   }
 
   @Override
   public int getSourceCount() {
-    return shardSourceCount + plan.nodes.size();
+    return sources.size();
   }
 
   @Override
   public CompletableFuture<PartialResult> fetchGroups(int sourceIndex, GroupSelection selection) {
-    if (sourceIndex < shardSourceCount) {
-      return shards.fetchGroups(sourceIndex, selection);
-    }
-    if (deltasByNode == null) {
-      deltasByNode = shards.fetchDeltas().thenCompose(this::routeDeltas);
-    }
-    String nodeName = plan.nodes.get(sourceIndex - shardSourceCount);
-    return deltasByNode.thenCompose(
-        deltas -> scanTables(nodeName, selection, deltas.getOrDefault(nodeName, List.of())));
+    return sources.get(sourceIndex).apply(selection).thenApply(this::addUnreportedStats);
   }
 
   @Override
   public int getMaxPartCount(ReportQuery subquery) {
-    return (plan.readsShards ? shards.getMaxPartCount(subquery) : 0)
-        + plan.countHoldersPerGroup(subquery);
+    return Math.min(shards.getKeptCount(), route.session().getMaxPartCount(subquery))
+        + (hasLocalSource ? 1 : 0)
+        + layers.stream()
+            .mapToInt(slots -> slots.layer.hasDisjointGroups(subquery) ? 1 : slots.getSlotCount())
+            .sum();
   }
 
   @Override
   public boolean hasDisjointGroups() {
-    return !plan.readsShards && plan.countHoldersPerGroup(plan.query) == 1;
+    LayerScanner primary = layers.getFirst();
+    return shards.getKeptCount() == 0
+        && layers.size() == 1
+        && primary.layer.hasDisjointGroups(plan.query)
+        && sources.size() == primary.getSlotCount();
+  }
+
+  @Override
+  public boolean mayFinishAtSources() {
+    return exchange.mayFinishOnHolders();
+  }
+
+  @Override
+  public CompletableFuture<Optional<PartialResult>> finishAtSources(
+      Subquery report, int maxRowCount) {
+    return exchange
+        .finishOnHolders(report, maxRowCount)
+        .thenApply(rows -> rows.map(this::addUnreportedStats));
+  }
+
+  @Override
+  public CompletableFuture<Optional<PartialResult>> exchangeGroups(
+      Subquery report, int maxRowCount, List<Long> groupCounts) {
+    return exchange.finishOnAllNodes(report, maxRowCount, groupCounts);
   }
 
   @Override
   public void reportProgress(MergeProgress progress) {
-    session.reportProgress(progress);
+    route.session().reportProgress(progress);
   }
 
-  private CompletableFuture<Map<String, List<ByteBuffer>>> routeDeltas(Deltas deltas) {
-    checkDigests(deltas.seals());
-    if (deltas.groups().stream().anyMatch(part -> part.rows().isTruncated())) {
-      exclusions.days.addAll(plan.hasEdges() ? List.of() : deltas.seals().changedDays());
-      exclusions.edges = true;
-      throw restarter.apply("a delta has too many groups");
-    }
-    deltas.groups().forEach(part -> unreportedStats = unreportedStats.plus(part.rows().getStats()));
-    return deltas.groups().isEmpty()
-        ? CompletableFuture.completedFuture(Map.of())
-        : context.queries().getEngine().runTask(() -> plan.routeDeltas(deltas));
-  }
-
-  /** Digests add up, so their sum confirms a table however the shards have been split since. */
-  private void checkDigests(Deltas.SealState seals) {
-    List<Long> unconfirmedDays = new ArrayList<>();
+  private void addLayers(Confirmation sum) {
+    List<DigestMap> digestsByLayer = new ArrayList<>();
     for (TableLayer layer : plan.layers) {
-      for (long day : layer.listDays()) {
-        if (seals.unconfirmedDays().contains(day)
-            || !seals.digestsByDay().getDigest(day).equals(layer.getDigest(day))) {
-          unconfirmedDays.add(day);
-          context
-              .state()
-              .recordUnconfirmed(
-                  Objects.requireNonNull(plan.query.advertiser()), day, layer.getDigest(day));
-        }
+      Set<Long> days =
+          layer.spans().stream().map(TableSpan::dayStartMs).collect(Collectors.toSet());
+      digestsByLayer.add(sum.digests().digestsByDay().filterKeys(days::contains));
+    }
+    for (int index :
+        IntStream.range(0, plan.layers.size())
+            .boxed()
+            .sorted(Comparator.comparingLong(position -> -digestsByLayer.get(position).countRows()))
+            .toList()) {
+      TableLayer layer = plan.layers.get(index);
+      List<PartialResult> deltas = new ArrayList<>(List.of(sum.deltas().get(index)));
+      if (layers.isEmpty() && layer.hasDisjointGroups(plan.query)) {
+        deltas.add(shards.localGroups);
       }
-    }
-    if (!unconfirmedDays.isEmpty()) {
-      exclusions.days.addAll(unconfirmedDays);
-      throw restarter.apply("the shards did not confirm the tables of days=" + unconfirmedDays);
+      layers.add(
+          new LayerScanner(
+              route, layer, digestsByLayer.get(index), plan.query, plan.keyedQuery, deltas));
     }
   }
 
-  private CompletableFuture<PartialResult> scanTables(
-      String nodeName, GroupSelection selection, List<ByteBuffer> deltas) {
-    TableScan scan =
-        new TableScan(
-            new ShardRequest<>(
-                plan.query, new ScanParameters(plan.listTables(nodeName), selection)),
-            deltas);
-    return HolderCall.runScan(context.environment(), nodeName, scan, session.getCancellation())
-        .handle(
-            (groups, failure) -> {
-              if (failure != null) {
-                throw translateFailure(nodeName, Futures.unwrap(failure));
-              }
-              session.countResult(
-                  context.queries().getGroupOperation().estimateResultBytes(groups));
-              ScanStats stats = groups.getStats().plus(unreportedStats);
-              unreportedStats = ScanStats.NONE;
-              return groups.withStats(stats);
-            });
+  private void addSlots(LayerScanner scanner) {
+    if (scanner.layer.isPartitioned()
+        && scanner.layer.hasDisjointGroups(plan.query)
+        && plan.isSimple()) {
+      sources.add(new DisjointSlots(route, scanner, plan.query)::fetchUnion);
+      return;
+    }
+    for (int index = 0; index < scanner.getSlotCount(); index++) {
+      int slotIndex = index;
+      sources.add(selection -> scanner.fetchGroups(slotIndex, selection));
+    }
   }
 
-  /** An overload is passed on, because the shards would need more time than the holder. */
-  private ServiceException translateFailure(String nodeName, Throwable failure) {
-    if (failure instanceof ServiceException error
-        && (session.getCloseCause() != null
-            || error.getCategory() == ErrorCategory.OVERLOADED
-            || (error.getCategory() == ErrorCategory.TOO_LARGE
-                && !error.getCode().equals(MEMORY_EXCEEDED)))) {
-      session.closeTargets(error);
-      return error;
-    }
-    exclusions.nodes.add(nodeName);
-    if (failure instanceof ServiceException error) {
-      exclusions.allTables |= error.getCategory() != ErrorCategory.UNAVAILABLE;
-    } else {
-      context.state().recordSilence(nodeName);
-    }
-    return restarter.apply("the scan on node=%s failed: %s".formatted(nodeName, failure));
+  private CompletableFuture<PartialResult> selectLocalGroups(GroupSelection selection) {
+    return route.runTask(
+        shards.localGroups.getRowCount(),
+        () -> selection.filterGroups(plan.query, shards.localGroups));
+  }
+
+  private PartialResult addUnreportedStats(PartialResult groups) {
+    ScanStats stats = groups.getStats().plus(unreportedStats);
+    unreportedStats = ScanStats.NONE;
+    return groups.withStats(stats);
   }
 }

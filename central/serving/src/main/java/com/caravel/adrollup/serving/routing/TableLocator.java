@@ -1,91 +1,151 @@
 package com.caravel.adrollup.serving.routing;
 
 import com.caravel.adrollup.engine.result.GroupHash;
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.serving.lifecycle.DayLayout;
 import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.serving.routing.TableLayer.Holding;
-import com.caravel.adrollup.serving.routing.TableProtocol.LookupRequest;
-import com.caravel.adrollup.serving.routing.TableProtocol.SlotTables;
-import com.caravel.adrollup.serving.shard.DigestMap;
-import com.caravel.adrollup.transport.Futures;
-import com.caravel.adrollup.transport.Lane;
-import com.caravel.adrollup.transport.Message;
-import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.transport.Timer;
-import java.util.ArrayDeque;
+import com.caravel.adrollup.serving.shard.TableSpan;
+import com.caravel.adrollup.serving.table.TablePartition;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
 
 /**
- * Finds the tables for one query. It asks each slot's preferred holder, and the next one if that
- * lacks a day or is slow, with at most one request for each node. Confined to the event loop.
+ * Finds the tables for one query in the {@link TableDirectory}. It waits for a lookup only if no
+ * holder of a slot is known to have all of the query's days. Confined to the event loop.
  */
 final class TableLocator {
-  private static final long HEDGE_DELAY_MS = 50;
-  private static final long LOOKUP_TIMEOUT_MS = 1_000;
+  /** An older entry is used, and fetched again for the next reports. */
+  private static final long REFRESH_AGE_MS = 1_000;
+
+  /** An older entry that lacks a day is fetched again before it is used. */
+  private static final long INCOMPLETE_REFRESH_AGE_MS = 250;
+
+  /** The holders of {@code slot}, best first, and the days that its layer should have. */
+  private record Search(TableSlot slot, List<String> holders, SortedSet<Long> days) {}
 
   private final RoutingContext context;
-  private final NodeEnvironment environment;
   private final ReportQuery query;
   private final long advertiser;
-  private final TimeRange range;
   private final Exclusions exclusions;
-
-  private final Map<List<TableSlot>, Set<Long>> daysBySlots = new LinkedHashMap<>();
-
-  private final Map<String, List<TableSlot>> slotsByNode = new HashMap<>();
+  private final List<List<Search>> searchesByLayer = new ArrayList<>();
   private final Map<String, Integer> preferenceCountsByNode = new HashMap<>();
-  private final Map<String, CompletableFuture<List<SlotTables>>> lookupsByNode = new HashMap<>();
 
-  /**
-   * Creates a locator for {@code range}, the whole quarter hours of one advertiser's {@code query}.
-   */
-  TableLocator(RoutingContext context, ReportQuery query, TimeRange range, Exclusions exclusions) {
+  /** Creates a locator for the whole quarter hours of one advertiser's {@code query}. */
+  TableLocator(RoutingContext context, ReportQuery query, Exclusions exclusions) {
     this.context = context;
     this.query = query;
-    this.range = range;
     this.exclusions = exclusions;
-    environment = context.environment();
     advertiser = Objects.requireNonNull(query.advertiser());
     boolean fitsSummary = TableSlot.fitsSummary(query);
-    context
-        .catalog()
-        .getLayouts(range.fromMs(), range.toMs())
-        .forEach(
-            (day, layout) -> {
-              List<TableSlot> slots = layout.listSlots(advertiser, fitsSummary);
-              if (!exclusions.days.contains(day) && !slots.isEmpty()) {
-                daysBySlots.computeIfAbsent(slots, _ -> new HashSet<>()).add(day);
-              }
-            });
-  }
-
-  /** Returns the layers that have days. It never fails. */
-  CompletableFuture<List<TableLayer>> findLayers() {
-    List<List<SlotSearch>> searchesByLayer = new ArrayList<>();
+    TimeRange range = TablePlan.getWholeCells(query);
+    Map<List<TableSlot>, SortedSet<Long>> daysBySlots = new LinkedHashMap<>();
+    BiConsumer<Long, DayLayout> dayCollector =
+        (day, layout) -> {
+          List<TableSlot> slots = layout.listSlots(advertiser, fitsSummary);
+          if (!exclusions.days.contains(day) && !slots.isEmpty()) {
+            daysBySlots.computeIfAbsent(slots, _ -> new TreeSet<>()).add(day);
+          }
+        };
+    context.catalog().getLayouts(range.fromMs(), range.toMs()).forEach(dayCollector);
+    context.catalog().getOpenLayouts(range.fromMs(), range.toMs()).forEach(dayCollector);
     daysBySlots.forEach(
         (slots, days) ->
-            searchesByLayer.add(slots.stream().map(slot -> new SlotSearch(slot, days)).toList()));
-    return Futures.collectAll(
-            searchesByLayer.stream()
-                .map(
-                    searches ->
-                        Futures.collectAll(searches.stream().map(SlotSearch::findHolding).toList())
-                            .thenApply(TableLayer::intersectHoldings))
-                .toList())
-        .thenApply(layers -> layers.stream().filter(layer -> !layer.listDays().isEmpty()).toList());
+            searchesByLayer.add(
+                selectSlots(slots).stream()
+                    .map(slot -> new Search(slot, rankHolders(slot), days))
+                    .toList()));
+  }
+
+  /** Returns the layers that have days, no two the same one. It never fails. */
+  CompletableFuture<List<TableLayer>> findLayers() {
+    List<Search> incomplete = new ArrayList<>();
+    Map<String, List<TableSlot>> requiredSlotsByNode = new TreeMap<>();
+    Map<String, List<TableSlot>> usedSlotsByNode = new TreeMap<>();
+    for (Search search : searchesByLayer.stream().flatMap(List::stream).toList()) {
+      String preferred = search.holders().isEmpty() ? null : search.holders().getFirst();
+      if (preferred != null && hasCompleteHolder(search)) {
+        usedSlotsByNode.computeIfAbsent(preferred, _ -> new ArrayList<>()).add(search.slot());
+        continue;
+      }
+      incomplete.add(search);
+      // A report does not wait for a node that is probably down, if the shards can answer.
+      search.holders().stream()
+          .filter(name -> !context.state().wasSilent(name))
+          .forEach(
+              name ->
+                  requiredSlotsByNode
+                      .computeIfAbsent(name, _ -> new ArrayList<>())
+                      .add(search.slot()));
+    }
+    CompletableFuture<Boolean> located = new CompletableFuture<>();
+    List<CompletableFuture<?>> lookups = new ArrayList<>();
+    requiredSlotsByNode.forEach(
+        (name, slots) ->
+            lookups.add(
+                context
+                    .directory()
+                    .refreshEntries(name, slots, advertiser, INCOMPLETE_REFRESH_AGE_MS)
+                    .thenRun(
+                        () -> {
+                          incomplete.removeIf(
+                              search ->
+                                  search.holders().contains(name) && hasCompleteHolder(search));
+                          if (incomplete.isEmpty()) {
+                            located.complete(true);
+                          }
+                        })));
+    usedSlotsByNode.forEach(
+        (name, slots) -> {
+          var _ = context.directory().refreshEntries(name, slots, advertiser, REFRESH_AGE_MS);
+        });
+    var _ =
+        CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
+            .whenComplete((_, _) -> located.complete(true));
+    return located.thenApply(_ -> createLayers());
+  }
+
+  /** Returns the partitions that the filter's list of their dimension's values allows. */
+  private List<TableSlot> selectSlots(List<TableSlot> slots) {
+    Dimension dimension = slots.getFirst().toPartition().dimension();
+    for (Filter conjunct : slots.size() == 1 ? List.<Filter>of() : query.filter().getConjuncts()) {
+      List<Integer> hashes =
+          switch (conjunct) {
+            case Filter.IdIn ids when ids.dimension().equals(dimension) ->
+                ids.values().stream().map(GroupHash::hashLong).toList();
+            case Filter.TextIn texts when texts.dimension().equals(dimension) ->
+                texts.values().stream()
+                    .map(text -> GroupHash.hashText(text.getBytes(StandardCharsets.UTF_8)))
+                    .toList();
+            default -> List.of();
+          };
+      if (!hashes.isEmpty()) {
+        return hashes.stream()
+            .map(hash -> TablePartition.findIndex(hash, slots.size()))
+            .distinct()
+            .sorted()
+            .map(slots::get)
+            .toList();
+      }
+    }
+    return slots;
   }
 
   /**
@@ -97,118 +157,91 @@ final class TableLocator {
     Collections.rotate(
         holders,
         slot.isSummary()
-            ? environment.random().nextInt()
+            ? context.environment().random().nextInt()
             : GroupHash.hashLong(advertiser) / TableSlot.BUCKET_COUNT);
-    holders.removeIf(name -> exclusions.nodes.contains(name));
+    holders.removeAll(exclusions.nodes);
     holders.sort(
         Comparator.comparingInt(
             name -> slot.partitionCount() == 1 ? 0 : preferenceCountsByNode.getOrDefault(name, 0)));
     List<String> ranked = new ArrayList<>(context.queries().rankNodes(holders, query));
-    ranked.sort(Comparator.comparing(this::isSuspect));
-    ranked.stream()
-        .findFirst()
-        .ifPresent(name -> preferenceCountsByNode.merge(name, 1, Integer::sum));
-    ranked.forEach(name -> slotsByNode.computeIfAbsent(name, _ -> new ArrayList<>()).add(slot));
+    ranked.sort(Comparator.comparing(context::isSuspect));
+    if (!ranked.isEmpty()) {
+      preferenceCountsByNode.merge(ranked.getFirst(), 1, Integer::sum);
+    }
     return ranked;
   }
 
-  private boolean isSuspect(String nodeName) {
-    return context.state().wasSilent(nodeName) || !context.catalog().isReachable(nodeName);
+  private boolean hasCompleteHolder(Search search) {
+    return search.holders().stream()
+        .anyMatch(
+            name ->
+                !context.state().wasSilent(name)
+                    && countDays(search, name) == search.days().size());
   }
 
-  private CompletableFuture<List<SlotTables>> lookUpNode(String nodeName) {
-    CompletableFuture<List<SlotTables>> lookup = lookupsByNode.get(nodeName);
-    if (lookup == null) {
-      LookupRequest request =
-          new LookupRequest(advertiser, range, slotsByNode.getOrDefault(nodeName, List.of()));
-      lookup =
-          environment
-              .rpc()
-              .call(
-                  nodeName,
-                  Lane.QUERY,
-                  TableProtocol.LOOKUP,
-                  Message.of(request),
-                  LOOKUP_TIMEOUT_MS)
-              .handle(
-                  (response, failure) -> {
-                    if (failure != null) {
-                      context.state().recordSilence(nodeName);
-                    }
-                    return failure == null ? response.body().tables() : List.of();
-                  });
-      lookupsByNode.put(nodeName, lookup);
+  private int countDays(Search search, String nodeName) {
+    TableDirectory.Entry entry = context.directory().findEntry(nodeName, search.slot());
+    int count = 0;
+    for (Long day : entry == null ? Set.<Long>of() : search.days()) {
+      count += Objects.requireNonNull(entry).spansByDay().containsKey(day) ? 1 : 0;
     }
-    return lookup;
+    return count;
   }
 
-  /** The search for the holder with the most of one slot's days. */
-  private final class SlotSearch {
-    private final TableSlot slot;
-    private final Set<Long> days;
-    private final Queue<String> remainingHolders;
-    private final CompletableFuture<Holding> result = new CompletableFuture<>();
-    private Holding best;
-    private int pendingCount;
-    private Timer hedgeTimer = () -> {};
-
-    SlotSearch(TableSlot slot, Set<Long> days) {
-      this.slot = slot;
-      this.days = days;
-      remainingHolders = new ArrayDeque<>(rankHolders(slot));
-      best = new Holding("", new SlotTables(slot, List.of(), DigestMap.EMPTY));
-    }
-
-    CompletableFuture<Holding> findHolding() {
-      askNextHolder();
-      return result;
-    }
-
-    private void askNextHolder() {
-      hedgeTimer.cancel();
-      String nodeName = remainingHolders.poll();
-      // A report does not wait for a node that is probably down, if the shards can answer.
-      if (nodeName == null || context.state().wasSilent(nodeName)) {
-        remainingHolders.clear();
-        if (pendingCount == 0) {
-          result.complete(best);
-        }
-        return;
-      }
-      pendingCount++;
-      if (!remainingHolders.isEmpty()) {
-        hedgeTimer = environment.loop().schedule(HEDGE_DELAY_MS, this::askNextHolder);
-      }
-      environment
-          .loop()
-          .haltOnFailure(lookUpNode(nodeName).thenAccept(tables -> recordAnswer(nodeName, tables)));
-    }
-
-    private void recordAnswer(String nodeName, List<SlotTables> answer) {
-      pendingCount--;
-      for (SlotTables tables :
-          answer.stream().filter(candidate -> candidate.slot().equals(slot)).toList()) {
-        SlotTables usable =
-            tables.selectDays(
-                days.stream()
-                    .filter(
-                        day ->
-                            !context
-                                .state()
-                                .wasUnconfirmed(
-                                    advertiser, day, tables.digestsByDay().getDigest(day)))
-                    .collect(Collectors.toSet()));
-        best =
-            usable.days().size() > best.tables().days().size()
-                ? new Holding(nodeName, usable)
-                : best;
-      }
-      if (best.tables().days().size() == days.size()) {
-        hedgeTimer.cancel();
-        result.complete(best);
-      } else if (!result.isDone()) {
-        askNextHolder();
+  /** A day that two layers have goes to the one with the later cutoff. */
+  private List<TableLayer> createLayers() {
+    List<TableLayer> layers = searchesByLayer.stream().map(this::createLayer).toList();
+    Map<Long, TableSpan> spansByDay = new HashMap<>();
+    for (TableLayer layer : layers) {
+      for (TableSpan span : layer.spans()) {
+        spansByDay.merge(
+            span.dayStartMs(),
+            span,
+            BinaryOperator.maxBy(Comparator.comparingLong(TableSpan::cutoffMs)));
       }
     }
+    List<TableLayer> disjoint = new ArrayList<>();
+    for (TableLayer layer : layers) {
+      List<TableSpan> spans = new ArrayList<>(layer.spans());
+      spans.removeIf(span -> !spansByDay.remove(span.dayStartMs(), span));
+      if (!spans.isEmpty()) {
+        disjoint.add(new TableLayer(layer.holdings(), spans));
+      }
+    }
+    return disjoint;
+  }
+
+  /** Takes each day's latest span that every slot has on its holder with the most days. */
+  private TableLayer createLayer(List<Search> searches) {
+    List<Holding> holdings = new ArrayList<>();
+    List<TableDirectory.Entry> entries = new ArrayList<>();
+    for (Search search : searches) {
+      List<String> holders = new ArrayList<>(search.holders());
+      holders.sort(Comparator.comparingInt(name -> -countUsableDays(search, name)));
+      TableDirectory.Entry entry =
+          holders.isEmpty()
+              ? null
+              : context.directory().findEntry(holders.getFirst(), search.slot());
+      if (entry == null || context.state().wasSilent(holders.getFirst())) {
+        return new TableLayer(List.of(), List.of());
+      }
+      holdings.add(new Holding(search.slot(), holders));
+      entries.add(entry);
+    }
+    List<TableSpan> spans = new ArrayList<>();
+    for (Long day : searches.getFirst().days()) {
+      List<TableSpan> common =
+          new ArrayList<>(entries.getFirst().spansByDay().getOrDefault(day, List.of()));
+      entries.forEach(entry -> common.retainAll(entry.spansByDay().getOrDefault(day, List.of())));
+      common.removeIf(span -> context.state().wasUnconfirmed(advertiser, span));
+      if (!common.isEmpty()) {
+        spans.add(common.getLast());
+      }
+    }
+    return new TableLayer(holdings, spans);
+  }
+
+  private int countUsableDays(Search search, String nodeName) {
+    return context.state().wasSilent(nodeName) ? -1 : countDays(search, nodeName);
   }
 }

@@ -1,33 +1,37 @@
 package com.caravel.adrollup.serving.routing;
 
 import com.caravel.adrollup.engine.result.GroupSelection;
-import com.caravel.adrollup.engine.result.PartialResult;
-import com.caravel.adrollup.engine.result.PartialResultCodec;
-import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.session.Codec;
 import com.caravel.adrollup.query.session.ShardRequest;
+import com.caravel.adrollup.serving.exchange.Chunk;
+import com.caravel.adrollup.serving.exchange.Partitioner;
+import com.caravel.adrollup.serving.exchange.SourceOutput;
 import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.serving.shard.DigestMap;
 import com.caravel.adrollup.serving.shard.Frames;
+import com.caravel.adrollup.serving.shard.TableSpan;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The messages between a report's coordinator and the holders of tables. Tables are immutable, so a
- * holder keeps no state between the rounds of a report.
+ * holder keeps no state between the rounds of a report, and any copy can answer a scan.
  */
 final class TableProtocol {
   static final Endpoint<LookupRequest, LookupResponse> LOOKUP =
       new Endpoint<>("serving.look_up", LookupRequest.class, LookupResponse.class, Access.CENTRAL);
 
-  /** The request's payload is a {@link TableScan}, and the response's is the groups. */
-  static final Endpoint<ScanId, Empty> SCAN =
-      new Endpoint<>("serving.scan", ScanId.class, Empty.class, Access.CENTRAL);
+  /**
+   * The request's payload is a {@link TableScan}. The response's is a {@link SourceOutput}, unless
+   * it names unconfirmed days.
+   */
+  static final Endpoint<ScanId, ScanResponse> SCAN =
+      new Endpoint<>("serving.scan", ScanId.class, ScanResponse.class, Access.CENTRAL);
 
   /** Renews a scan's lease. */
   static final Endpoint<ScanId, ScanState> PROBE =
@@ -39,51 +43,81 @@ final class TableProtocol {
   /** A holder cancels a scan that has not been probed for this long. */
   static final long LEASE_MS = 15_000;
 
-  private static final Codec<ShardRequest<ScanParameters>> REQUEST_CODEC =
+  static final Codec<ShardRequest<ScanParameters>> REQUEST_CODEC =
       ShardRequest.createCodec(ScanParameters.class);
-  static final Codec<TableScan> SCAN_CODEC =
-      new Codec<>(TableProtocol::encodeScan, TableProtocol::decodeScan);
-  static final Codec<PartialResult> RESULT_CODEC =
-      new Codec<>(PartialResultCodec::encodeResult, PartialResultCodec::decodeResult);
+  static final Codec<TableInput> INPUT_CODEC = Codec.ofJson(TableInput.class);
 
   private TableProtocol() {}
 
-  /**
-   * Asks which verified tables of {@code slots} stand for the advertiser's days in {@code range}.
-   */
-  record LookupRequest(long advertiser, TimeRange range, List<TableSlot> slots) {}
+  /** Asks for the spans of the verified tables of {@code slots} that stand for an advertiser. */
+  record LookupRequest(long advertiser, List<TableSlot> slots) {}
 
-  record LookupResponse(List<SlotTables> tables) {}
-
-  /** Some of a slot's tables, each with the digest of one advertiser's events on its day. */
-  record SlotTables(TableSlot slot, List<Long> days, DigestMap digestsByDay) {
-    SlotTables selectDays(Set<Long> selectedDays) {
-      return new SlotTables(
-          slot,
-          days.stream().filter(selectedDays::contains).toList(),
-          digestsByDay.filterKeys(selectedDays::contains));
-    }
-  }
+  /** Has the spans of each of the request's slots. */
+  record LookupResponse(List<List<TableSpan>> spansBySlot) {}
 
   record ScanId(long value) {}
 
   record ScanState(boolean running) {}
 
-  record ScanParameters(List<SlotTables> tables, GroupSelection selection) {}
+  /** Lists the days for which the holder has no tables with the requested digest. */
+  record ScanResponse(List<Long> unconfirmedDays) {}
 
-  /** A selection of the groups of some tables plus {@code deltas}, which are encoded results. */
-  record TableScan(ShardRequest<ScanParameters> request, List<ByteBuffer> deltas) {}
-
-  private static ByteBuffer encodeScan(TableScan scan) {
-    return Frames.joinFrames(
-        Stream.concat(
-                Stream.of(REQUEST_CODEC.encoder().apply(scan.request())), scan.deltas().stream())
-            .toList());
+  /** What a node does with the groups of a scan. */
+  enum Action {
+    /** Returns the selection. */
+    SELECT,
+    /** Keeps the selection as chunks. */
+    STORE,
+    /** Returns the report of the selection's query, scope and range of hashes. */
+    FINISH,
+    /** Like {@link #FINISH}, with an exact number of omitted groups. */
+    FINISH_AND_COUNT,
+    /** Returns the selection with only a 64-bit hash of each group's first key. */
+    HASH_KEYS
   }
 
-  private static TableScan decodeScan(ByteBuffer payload) {
-    List<ByteBuffer> frames = Frames.splitFrames(payload);
-    return new TableScan(
-        REQUEST_CODEC.decoder().apply(frames.getFirst()), frames.subList(1, frames.size()));
+  /**
+   * What the scans of one round have in common.
+   *
+   * @param digestsByDay the sums of the shards' digests, which the tables of {@code spans} must
+   *     have
+   * @param partitioner null unless the action is {@link Action#STORE}
+   */
+  record ScanParameters(
+      List<TableSpan> spans,
+      DigestMap digestsByDay,
+      Action action,
+      GroupSelection selection,
+      @Nullable Partitioner partitioner) {}
+
+  /**
+   * What one scan reads beside its deltas.
+   *
+   * @param slot null if the node only merges and finishes groups
+   * @param chunks real events, which are added like deltas
+   */
+  record TableInput(@Nullable TableSlot slot, List<Chunk> chunks) {}
+
+  /** A scan of some tables plus {@code deltas}, which are encoded results. */
+  record TableScan(
+      ShardRequest<ScanParameters> request, TableInput input, List<ByteBuffer> deltas) {
+    ByteBuffer encodeScan() {
+      List<ByteBuffer> frames = new ArrayList<>();
+      frames.add(REQUEST_CODEC.encoder().apply(request));
+      frames.add(INPUT_CODEC.encoder().apply(input));
+      frames.addAll(deltas);
+      return Frames.joinFrames(frames);
+    }
+
+    static TableScan decodeScan(ByteBuffer payload) {
+      List<ByteBuffer> frames = Frames.splitFrames(payload);
+      return new TableScan(
+          REQUEST_CODEC.decoder().apply(frames.getFirst()),
+          INPUT_CODEC.decoder().apply(frames.get(1)),
+          frames.subList(2, frames.size()));
+    }
   }
+
+  static final Codec<TableScan> SCAN_CODEC =
+      new Codec<>(TableScan::encodeScan, TableScan::decodeScan);
 }

@@ -1,29 +1,27 @@
 package com.caravel.adrollup.serving.routing;
 
 import com.caravel.adrollup.engine.result.PartialResult;
-import com.caravel.adrollup.engine.result.PartialResultCodec;
-import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.schedule.Cancellation;
-import com.caravel.adrollup.engine.schedule.Job;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
-import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.query.report.GroupOperation;
+import com.caravel.adrollup.serving.exchange.ChunkStore;
+import com.caravel.adrollup.serving.exchange.SourceOutput;
+import com.caravel.adrollup.serving.lifecycle.DayCoverage;
 import com.caravel.adrollup.serving.lifecycle.StoredTable;
-import com.caravel.adrollup.serving.lifecycle.TableManifest;
 import com.caravel.adrollup.serving.lifecycle.TableStore;
-import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.serving.routing.TableProtocol.LookupRequest;
 import com.caravel.adrollup.serving.routing.TableProtocol.LookupResponse;
 import com.caravel.adrollup.serving.routing.TableProtocol.ScanId;
+import com.caravel.adrollup.serving.routing.TableProtocol.ScanParameters;
+import com.caravel.adrollup.serving.routing.TableProtocol.ScanResponse;
 import com.caravel.adrollup.serving.routing.TableProtocol.ScanState;
-import com.caravel.adrollup.serving.routing.TableProtocol.SlotTables;
 import com.caravel.adrollup.serving.routing.TableProtocol.TableScan;
 import com.caravel.adrollup.serving.scan.TableEngine;
-import com.caravel.adrollup.serving.scan.TableRead;
 import com.caravel.adrollup.serving.scan.TableScanner;
-import com.caravel.adrollup.serving.shard.DigestMap;
+import com.caravel.adrollup.serving.shard.TableSpan;
 import com.caravel.adrollup.serving.table.CorruptTableException;
 import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.transport.Empty;
@@ -41,13 +39,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Serves {@link TableProtocol} from this node's verified tables. Confined to the event loop. */
-public final class TableServer {
-  private static final long RETRY_AFTER_MS = 1_000;
+final class TableServer {
   private static final long MIN_TRANSFER_BYTES_PER_MS = 5_000;
   private static final long MIN_LINGER_MS = 100;
 
@@ -59,20 +55,22 @@ public final class TableServer {
   private final NodeEnvironment environment;
   private final QueryService queries;
   private final TableStore store;
+  private final ChunkStore chunks;
   private final TableScanner scanner;
   private final Map<ScanId, RunningScan> scansById = new HashMap<>();
 
-  public TableServer(QueryService queries, TableStore store) {
+  TableServer(QueryService queries, TableStore store, ChunkStore chunks) {
     environment = queries.getEnvironment();
     this.queries = queries;
     this.store = store;
+    this.chunks = chunks;
     scanner =
         new TableEngine(
             queries.getEngine().getResources(),
             environment.loop().getParallelism(WorkerPool.QUERY));
   }
 
-  public void registerEndpoints() {
+  void registerEndpoints() {
     Rpc rpc = environment.rpc();
     rpc.register(
         TableProtocol.LOOKUP,
@@ -98,38 +96,25 @@ public final class TableServer {
 
   private LookupResponse lookUpTables(LookupRequest request) {
     environment.checkDiskNotStalled();
-    List<SlotTables> tables = new ArrayList<>();
-    for (TableSlot slot : request.slots()) {
-      SortedMap<Long, RowDigest> digestsByDay = new TreeMap<>();
-      for (StoredTable table :
-          store.listTables(slot, request.range().fromMs(), request.range().toMs())) {
-        TableManifest manifest = table.getManifest();
-        manifest
-            .findDigest(request.advertiser())
-            .ifPresent(digest -> digestsByDay.put(manifest.id().key().dayStartMs(), digest));
-      }
-      tables.add(
-          new SlotTables(slot, List.copyOf(digestsByDay.keySet()), DigestMap.of(digestsByDay)));
-    }
-    return new LookupResponse(tables);
+    return new LookupResponse(
+        request.slots().stream()
+            .map(
+                slot ->
+                    store.listCoverages(slot, request.advertiser(), 0, Long.MAX_VALUE).stream()
+                        .map(coverage -> new TableSpan(coverage.dayStartMs(), coverage.cutoffMs()))
+                        .toList())
+            .toList());
   }
 
-  private CompletableFuture<Message<Empty>> serveScan(Message<ScanId> message) {
+  private CompletableFuture<Message<ScanResponse>> serveScan(Message<ScanId> message) {
+    environment.checkDiskNotStalled();
     EventLoop loop = environment.loop();
     RunningScan running = new RunningScan();
     scansById.put(message.body(), running);
     renewLease(running);
     return TableProtocol.SCAN_CODEC
         .decodeValue(loop, WorkerPool.QUERY, message.payload())
-        .thenCompose(scan -> runScan(scan, running.cancellation))
-        .thenCompose(
-            groups ->
-                TableProtocol.RESULT_CODEC.encodeValue(
-                    loop,
-                    WorkerPool.QUERY,
-                    groups,
-                    queries.getGroupOperation().estimateResultBytes(groups)))
-        .thenApply(TableServer::createResponse)
+        .thenCompose(scan -> confirmAndRun(scan, running.cancellation))
         .whenComplete(
             (response, failure) -> {
               // A scan counts as running while its response may be on its way.
@@ -152,76 +137,80 @@ public final class TableServer {
             });
   }
 
-  private static Message<Empty> createResponse(ByteBuffer encodedGroups) {
-    if (encodedGroups.remaining() > Message.MAX_PAYLOAD_BYTES) {
-      throw MemoryQuota.createExceededError(Message.MAX_PAYLOAD_BYTES);
-    }
-    return new Message<>(new Empty(), encodedGroups);
-  }
-
-  private CompletableFuture<PartialResult> runScan(TableScan scan, Cancellation cancellation) {
-    ReportQuery query = scan.request().query();
-    List<StoredTable> tables =
-        selectTables(
-            Objects.requireNonNull(query.advertiser()), scan.request().parameters().tables());
-    return queries.runAdmittedWork(
-        query,
-        control ->
-            queries
-                .getEngine()
-                .runJob(
-                    cancellation,
-                    control,
-                    job -> job.composeTask(() -> computeGroups(scan, tables, job))));
-  }
-
-  /** Throws unless each table still has the digest that the shards have confirmed. */
-  private List<StoredTable> selectTables(long advertiser, List<SlotTables> requested) {
+  /** Reads no table unless each has the digest that the shards have left to it. */
+  private CompletableFuture<Message<ScanResponse>> confirmAndRun(
+      TableScan scan, Cancellation cancellation) {
+    ScanParameters parameters = scan.request().parameters();
+    TableSlot slot = scan.input().slot();
+    long advertiser = Objects.requireNonNull(scan.request().query().advertiser());
     List<StoredTable> tables = new ArrayList<>();
-    for (SlotTables slotTables : requested) {
-      for (long dayStartMs : slotTables.days()) {
-        TableKey key = new TableKey(slotTables.slot(), dayStartMs);
-        RowDigest digest = slotTables.digestsByDay().getDigest(dayStartMs);
-        StoredTable table = store.findVerified(key);
-        if (table == null
-            || !table.getManifest().findDigest(advertiser).equals(Optional.of(digest))) {
-          throw ServiceException.unavailable(
-              "table_unavailable",
-              "The node has no table of %s with %s".formatted(key, digest),
-              RETRY_AFTER_MS);
-        }
-        if (!digest.equals(RowDigest.EMPTY)) {
-          store.recordRead(table);
-          tables.add(table);
-        }
+    List<Long> unconfirmedDays = new ArrayList<>();
+    for (TableSpan span : parameters.spans()) {
+      RowDigest digest = parameters.digestsByDay().getDigest(span.dayStartMs());
+      if (!digest.equals(RowDigest.EMPTY)) {
+        store
+            .selectTables(
+                Objects.requireNonNull(slot),
+                advertiser,
+                new DayCoverage(span.dayStartMs(), span.cutoffMs(), digest))
+            .ifPresentOrElse(tables::addAll, () -> unconfirmedDays.add(span.dayStartMs()));
       }
     }
-    return tables;
+    if (!unconfirmedDays.isEmpty()) {
+      return CompletableFuture.completedFuture(Message.of(new ScanResponse(unconfirmedDays)));
+    }
+    tables.forEach(store::recordRead);
+    return chunks
+        .consumeChunks(scan.input().chunks(), parts -> runScan(scan, tables, parts, cancellation))
+        .thenCompose(
+            output ->
+                SourceOutput.CODEC.encodeValue(
+                    environment.loop(),
+                    WorkerPool.QUERY,
+                    output,
+                    queries.getGroupOperation().estimateResultBytes(output.groups())))
+        .thenApply(TableServer::createResponse);
   }
 
-  private CompletableFuture<PartialResult> computeGroups(
-      TableScan scan, List<StoredTable> tables, Job job) {
+  private CompletableFuture<SourceOutput> runScan(
+      TableScan scan,
+      List<StoredTable> tables,
+      List<PartialResult> fetchedParts,
+      Cancellation cancellation) {
     ReportQuery query = scan.request().query();
-    long advertiser = Objects.requireNonNull(query.advertiser());
-    List<TableRead> reads = new ArrayList<>();
-    return Futures.invokeSafely(
-            () -> {
-              tables.forEach(
-                  table -> reads.add(new TableRead(table.acquire(), id -> id == advertiser)));
-              List<PartialResult> deltas =
-                  scan.deltas().stream().map(PartialResultCodec::decodeResult).toList();
-              return scanner
-                  .computeGroups(query, scan.request().parameters().selection(), reads, deltas, job)
-                  .thenApply(
-                      groups ->
-                          groups.withStats(
-                              new ScanStats(
-                                  0,
-                                  0,
-                                  groups.getStats().getTotalRowCount(),
-                                  groups.getStats().byteCount())));
-            })
-        .whenComplete((_, _) -> tables.subList(0, reads.size()).forEach(StoredTable::release));
+    ScanParameters parameters = scan.request().parameters();
+    return Futures.collectAll(
+            scan.deltas().stream()
+                .map(
+                    bytes ->
+                        GroupOperation.RESULT_CODEC.decodeValue(
+                            environment.loop(), WorkerPool.QUERY, bytes))
+                .toList())
+        .thenCompose(
+            deltas ->
+                queries.runAdmittedWork(
+                    query,
+                    control -> {
+                      ScanExecution execution =
+                          new ScanExecution(
+                              queries.getEngine(),
+                              scanner,
+                              query,
+                              tables,
+                              Stream.concat(deltas.stream(), fetchedParts.stream()).toList(),
+                              cancellation,
+                              control);
+                      return scan.input().slot() == null
+                          ? execution.mergeDeltas(parameters.selection())
+                          : execution.scanTables(parameters, chunks);
+                    }));
+  }
+
+  private static Message<ScanResponse> createResponse(ByteBuffer encodedOutput) {
+    if (encodedOutput.remaining() > Message.MAX_PAYLOAD_BYTES) {
+      throw MemoryQuota.createExceededError(Message.MAX_PAYLOAD_BYTES);
+    }
+    return new Message<>(new ScanResponse(List.of()), encodedOutput);
   }
 
   private void renewLease(RunningScan scan) {

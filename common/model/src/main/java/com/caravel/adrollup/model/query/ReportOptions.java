@@ -29,6 +29,11 @@ public record ReportOptions(
   public static final ReportOptions DEFAULT =
       new ReportOptions(CompletenessRequirement.NONE, false, null, false);
 
+  /** The default options, with {@code rowCount}. */
+  public static final ReportOptions COUNTING_ROWS =
+      new ReportOptions(
+          CompletenessRequirement.NONE, false, null, false, List.of(), 0, true, false, false);
+
   public ReportOptions {
     advertisers = List.copyOf(advertisers);
   }

@@ -1,0 +1,187 @@
+package com.caravel.adrollup.serving.routing;
+
+import com.caravel.adrollup.engine.result.GroupSelection;
+import com.caravel.adrollup.engine.result.KeyRestriction;
+import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.PartialResultCodec;
+import com.caravel.adrollup.engine.result.PlanProfile;
+import com.caravel.adrollup.engine.result.ResultMerger;
+import com.caravel.adrollup.engine.result.RowScope;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.serving.exchange.Chunk;
+import com.caravel.adrollup.serving.exchange.Partitioner;
+import com.caravel.adrollup.serving.exchange.SourceOutput;
+import com.caravel.adrollup.serving.routing.TableProtocol.Action;
+import com.caravel.adrollup.serving.routing.TableProtocol.ScanParameters;
+import com.caravel.adrollup.serving.routing.TableProtocol.TableInput;
+import com.caravel.adrollup.serving.shard.DigestMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slots of a confirmed {@link TableLayer}, each with the deltas of its own events, so that its
+ * groups are again sums of real events. Create it on any thread, and use it on the event loop.
+ */
+final class LayerScanner {
+  final TableLayer layer;
+
+  private final ReportRoute route;
+  private final ReportQuery query;
+  private final DigestMap digestsByDay;
+  private final List<PartialResult> deltas;
+  private final List<List<ByteBuffer>> encodedDeltasBySlot = new ArrayList<>();
+
+  /** The round of the latest {@link #fetchGroups}, and the partitions that its scope allows. */
+  private @Nullable ScanRound latestRound;
+
+  private IntPredicate allowedPartitions = _ -> true;
+
+  /**
+   * Divides {@code deltas} among the slots.
+   *
+   * @param deltaQuery has the keys of {@code deltas}, which start with those of {@code query}
+   */
+  LayerScanner(
+      ReportRoute route,
+      TableLayer layer,
+      DigestMap digestsByDay,
+      ReportQuery query,
+      ReportQuery deltaQuery,
+      List<PartialResult> deltas) {
+    this.route = route;
+    this.layer = layer;
+    this.digestsByDay = digestsByDay;
+    this.query = query;
+    this.deltas = deltas.stream().filter(delta -> delta.getRowCount() > 0).toList();
+    layer.holdings().forEach(_ -> encodedDeltasBySlot.add(new ArrayList<>()));
+    for (PartialResult delta : this.deltas) {
+      int[][] rowsByPartition = layer.createPartitioner(deltaQuery).divideRows(delta);
+      for (int index = 0; index < getSlotCount(); index++) {
+        int[] rows = rowsByPartition[layer.getPartitionIndex(index)];
+        if (rows.length > 0) {
+          encodedDeltasBySlot
+              .get(index)
+              .add(PartialResultCodec.encodeResult(delta.selectRows(rows)));
+        }
+      }
+    }
+  }
+
+  int getSlotCount() {
+    return layer.holdings().size();
+  }
+
+  /** Returns the advertiser's events on the layer's whole days. */
+  long countEvents() {
+    return digestsByDay.countRows();
+  }
+
+  long countDeltaRows() {
+    return deltas.stream().mapToLong(PartialResult::getRowCount).sum();
+  }
+
+  /**
+   * Returns the scanner of {@code newQuery}, with {@code addedGroups} as further deltas.
+   *
+   * @param deltaQuery has the keys of all deltas, which include those of {@code newQuery}
+   */
+  LayerScanner selectKeys(
+      ReportQuery deltaQuery, ReportQuery newQuery, List<PartialResult> addedGroups) {
+    return new LayerScanner(
+        route,
+        layer,
+        digestsByDay,
+        newQuery,
+        newQuery,
+        Stream.concat(deltas.stream(), addedGroups.stream())
+            .filter(delta -> delta.getRowCount() > 0)
+            .map(delta -> ResultMerger.regroupRows(delta, deltaQuery, newQuery))
+            .toList());
+  }
+
+  /** Returns {@code selection} of the groups of the slot at {@code index}. */
+  @SuppressWarnings("ReferenceEquality") // Comparing by value would cost as much as encoding.
+  CompletableFuture<PartialResult> fetchGroups(int index, GroupSelection selection) {
+    if (latestRound == null || latestRound.request.parameters().selection() != selection) {
+      latestRound = createRound(query, Action.SELECT, selection, null);
+      allowedPartitions = findAllowedPartitions(selection.scope());
+    }
+    return allowedPartitions.test(layer.getPartitionIndex(index))
+        ? scanSlot(latestRound, index, List.of()).thenApply(SourceOutput::groups)
+        : CompletableFuture.completedFuture(
+            PartialResult.createEmpty(selection.adaptQuery(query))
+                .withProfile(new PlanProfile(0, 0, true)));
+  }
+
+  /**
+   * Runs {@code action} on every slot.
+   *
+   * @param scanQuery has some of the leading keys of the deltas
+   * @param chunks each slot adds those of its partition
+   */
+  List<CompletableFuture<SourceOutput>> scanSlots(
+      ReportQuery scanQuery,
+      Action action,
+      GroupSelection selection,
+      @Nullable Partitioner partitioner,
+      List<Chunk> chunks) {
+    ScanRound round = createRound(scanQuery, action, selection, partitioner);
+    Map<Integer, List<Chunk>> chunksByPartition =
+        chunks.stream().collect(Collectors.groupingBy(Chunk::partitionIndex));
+    return IntStream.range(0, getSlotCount())
+        .mapToObj(
+            index ->
+                scanSlot(
+                    round,
+                    index,
+                    chunksByPartition.getOrDefault(layer.getPartitionIndex(index), List.of())))
+        .toList();
+  }
+
+  private ScanRound createRound(
+      ReportQuery scanQuery,
+      Action action,
+      GroupSelection selection,
+      @Nullable Partitioner partitioner) {
+    return new ScanRound(
+        route.context().environment().clock(),
+        scanQuery,
+        new ScanParameters(layer.spans(), digestsByDay, action, selection, partitioner));
+  }
+
+  private CompletableFuture<SourceOutput> scanSlot(ScanRound round, int index, List<Chunk> chunks) {
+    TableLayer.Holding holding = layer.holdings().get(index);
+    List<String> nodeNames = new ArrayList<>(holding.nodeNames());
+    nodeNames.sort(Comparator.comparing(route.exclusions().nodes::contains));
+    return HolderCall.runScan(
+        route,
+        round,
+        nodeNames,
+        new TableInput(holding.slot(), chunks),
+        encodedDeltasBySlot.get(index));
+  }
+
+  /** A lookup lists the values of the partition key, unless they are too many. */
+  private IntPredicate findAllowedPartitions(RowScope scope) {
+    for (KeyRestriction restriction : scope.restrictions()) {
+      if (layer.isPartitioned()
+          && restriction.relation() == KeyRestriction.Relation.IN
+          && restriction.resolveKeys(query).getFirst().field().equals(layer.getPartitionKey())) {
+        int[][] rowsByPartition =
+            new Partitioner(0, layer.createPartitioner(query).count())
+                .divideRows(restriction.decodeKeys());
+        return partition -> rowsByPartition[partition].length > 0;
+      }
+    }
+    return _ -> true;
+  }
+}

@@ -1,0 +1,147 @@
+package com.caravel.adrollup.serving.routing;
+
+import com.caravel.adrollup.engine.ShardEngine;
+import com.caravel.adrollup.engine.result.GroupSelection;
+import com.caravel.adrollup.engine.result.LongColumn;
+import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.ResultFinisher;
+import com.caravel.adrollup.engine.result.ResultMerger;
+import com.caravel.adrollup.engine.result.ScanStats;
+import com.caravel.adrollup.engine.result.Subquery;
+import com.caravel.adrollup.engine.result.TextColumn;
+import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.engine.schedule.CostModel;
+import com.caravel.adrollup.engine.schedule.Job;
+import com.caravel.adrollup.engine.schedule.JobControl;
+import com.caravel.adrollup.model.query.ReportOptions;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.serving.exchange.ChunkStore;
+import com.caravel.adrollup.serving.exchange.SourceOutput;
+import com.caravel.adrollup.serving.lifecycle.StoredTable;
+import com.caravel.adrollup.serving.routing.TableProtocol.Action;
+import com.caravel.adrollup.serving.routing.TableProtocol.ScanParameters;
+import com.caravel.adrollup.serving.scan.TableRead;
+import com.caravel.adrollup.serving.scan.TableScanner;
+import com.caravel.adrollup.transport.Futures;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * One admitted scan on its node. Methods are called, and futures complete, on the event loop.
+ *
+ * @param deltas the decoded deltas and chunks
+ */
+record ScanExecution(
+    ShardEngine engine,
+    TableScanner scanner,
+    ReportQuery query,
+    List<StoredTable> tables,
+    List<PartialResult> deltas,
+    Cancellation cancellation,
+    JobControl control) {
+  /** Runs the action of {@code parameters} on the tables and deltas. */
+  CompletableFuture<SourceOutput> scanTables(ScanParameters parameters, ChunkStore chunks) {
+    GroupSelection selection = parameters.selection();
+    return switch (parameters.action()) {
+      case SELECT -> selectGroups(selection).thenApply(SourceOutput::new);
+      case STORE ->
+          selectGroups(selection)
+              .thenCompose(
+                  groups ->
+                      chunks.storeGroups(
+                          groups,
+                          Objects.requireNonNull(parameters.partitioner()),
+                          cancellation,
+                          control));
+      case FINISH, FINISH_AND_COUNT ->
+          finishReport(selection, parameters.action() == Action.FINISH_AND_COUNT)
+              .thenApply(SourceOutput::new);
+      case HASH_KEYS ->
+          selectGroups(selection)
+              .thenCompose(groups -> runTask(() -> new SourceOutput(hashFirstKeys(groups))));
+    };
+  }
+
+  /** Returns the report of the deltas alone, which are the complete parts of some groups. */
+  CompletableFuture<SourceOutput> mergeDeltas(GroupSelection selection) {
+    ReportQuery report = selection.adaptQuery(query);
+    long rowCount = deltas.stream().mapToLong(PartialResult::getRowCount).sum();
+    return control
+        .admitResult(CostModel.estimateResultNanos(rowCount))
+        .thenCompose(
+            _ ->
+                runTask(
+                    () -> {
+                      PartialResult groups = ResultMerger.mergeResults(deltas);
+                      control.recordWork(CostModel.estimateResultNanos(rowCount));
+                      return new SourceOutput(
+                          ResultFinisher.finishReport(
+                              report, groups.withSums(report.getRequiredSums(), groups::getSums)));
+                    }));
+  }
+
+  /** The search's rounds stay on this node, which has all events of its groups. */
+  private CompletableFuture<PartialResult> finishReport(
+      GroupSelection selection, boolean countsGroups) {
+    ReportQuery report =
+        selection.adaptQuery(query).toBuilder()
+            .options(countsGroups ? ReportOptions.COUNTING_ROWS : ReportOptions.DEFAULT)
+            .build();
+    return engine.gatherReport(
+        new Subquery(report, selection.scope()),
+        selection.maxRowCount(),
+        1,
+        (_, round) ->
+            selectGroups(round.intersectHashRange(selection.hashStart(), selection.hashEnd())),
+        cancellation,
+        control);
+  }
+
+  private CompletableFuture<PartialResult> selectGroups(GroupSelection selection) {
+    return engine.runJob(
+        cancellation, control, job -> job.composeTask(() -> computeGroups(selection, job)));
+  }
+
+  private <T> CompletableFuture<T> runTask(Supplier<T> task) {
+    return engine.runJob(cancellation, control, job -> job.runTask(task));
+  }
+
+  /** Runs on a worker. */
+  private CompletableFuture<PartialResult> computeGroups(GroupSelection selection, Job job) {
+    long advertiser = Objects.requireNonNull(query.advertiser());
+    List<TableRead> reads = new ArrayList<>();
+    return Futures.invokeSafely(
+            () -> {
+              tables.forEach(
+                  table -> reads.add(new TableRead(table.acquire(), id -> id == advertiser)));
+              return scanner
+                  .computeGroups(query, selection, reads, deltas, job)
+                  .thenApply(
+                      groups ->
+                          groups.withStats(
+                              new ScanStats(
+                                  0,
+                                  0,
+                                  groups.getStats().getTotalRowCount(),
+                                  groups.getStats().byteCount())));
+            })
+        .whenComplete((_, _) -> tables.subList(0, reads.size()).forEach(StoredTable::release));
+  }
+
+  private static PartialResult hashFirstKeys(PartialResult groups) {
+    boolean isText = groups.getKeyColumn(0) instanceof TextColumn;
+    long[] hashes = new long[groups.getRowCount()];
+    Arrays.setAll(
+        hashes,
+        row ->
+            isText
+                ? Hashing.wyhashFinal4().hashBytesToLong(groups.getTextKey(0, row))
+                : groups.getLongKey(0, row));
+    return groups.withKeys(List.of(new LongColumn(hashes))).withSums(List.of(), groups::getSums);
+  }
+}

@@ -1,0 +1,124 @@
+package com.caravel.adrollup.serving.routing;
+
+import com.caravel.adrollup.engine.result.GroupSelection;
+import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.PlanProfile;
+import com.caravel.adrollup.engine.result.ResultMerger;
+import com.caravel.adrollup.engine.result.RowScope;
+import com.caravel.adrollup.engine.result.ScanStats;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.query.session.ShardRequest;
+import com.caravel.adrollup.serving.exchange.Partitioner;
+import com.caravel.adrollup.serving.exchange.SourceOutput;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ordinary groups of the shards. The coordinator has those of the targets whose first result
+ * was complete. The other targets are <i>kept</i>: their snapshots stay pinned for further calls.
+ * Create it on any thread, and use it on the event loop.
+ */
+final class ShardParts {
+  /** The sum of the complete targets' groups, with the keys of the plan's query. */
+  final PartialResult localGroups;
+
+  /** The same with the keys of its keyed query, unless the targets did not return them. */
+  final @Nullable PartialResult keyedGroups;
+
+  private final ReportRoute route;
+  private final TablePlan plan;
+  private final GroupSelection firstSelection;
+  private final List<Integer> keptTargets = new ArrayList<>();
+  private final List<PartialResult> firstResults = new ArrayList<>();
+  private @Nullable ShardRequest<PartOperation.Parameters> latestRequest;
+
+  /** Creates the parts of {@code confirmations}, whose complete groups add up to {@code sum}. */
+  ShardParts(
+      ReportRoute route,
+      TablePlan plan,
+      ConfirmOperation.Parameters parameters,
+      List<Confirmation> confirmations,
+      PartialResult sum) {
+    this.route = route;
+    this.plan = plan;
+    firstSelection = parameters.selection();
+    for (int target = 0; target < confirmations.size(); target++) {
+      if (confirmations.get(target).groups().isTruncated()) {
+        keptTargets.add(target);
+        firstResults.add(confirmations.get(target).groups().withStats(ScanStats.NONE));
+      }
+    }
+    // No later round divides these groups, so only the signs of their sums matter.
+    PlanProfile profile = new PlanProfile(sum.getRowCount(), 0, !sum.hasNegativeSums());
+    boolean isKeyed = parameters.keyCount() == plan.keyedQuery.groupBy().size();
+    keyedGroups = isKeyed || sum.getRowCount() == 0 ? sum.withProfile(profile) : null;
+    localGroups =
+        (parameters.keyCount() == plan.query.groupBy().size()
+                ? sum
+                : ResultMerger.regroupRows(sum, plan.keyedQuery, plan.query))
+            .withProfile(profile)
+            .withStats(ScanStats.NONE);
+  }
+
+  int getKeptCount() {
+    return keptTargets.size();
+  }
+
+  /** Returns about how many stored rows the kept targets read in a round. */
+  long countKeptRows() {
+    return PlanProfile.combineProfiles(firstResults).rowCount();
+  }
+
+  /** Returns {@code selection} of the groups of the kept target at {@code index}. */
+  @SuppressWarnings("ReferenceEquality") // One request of a round is encoded once.
+  CompletableFuture<PartialResult> fetchGroups(int index, GroupSelection selection) {
+    PartialResult first = firstResults.get(index);
+    if (first.getRowCount() > 0 && repeatsFirstSelection(selection)) {
+      return CompletableFuture.completedFuture(
+          first.withSums(selection.adaptQuery(plan.query).getRequiredSums(), first::getSums));
+    }
+    if (latestRequest == null || latestRequest.parameters().selection() != selection) {
+      latestRequest = createRequest(plan.query, selection, null);
+    }
+    return callTarget(index, latestRequest).thenApply(SourceOutput::groups);
+  }
+
+  /** Has every kept target store {@code selection} of the groups of {@code query} as chunks. */
+  List<CompletableFuture<SourceOutput>> storeGroups(
+      ReportQuery query, GroupSelection selection, Partitioner partitioner) {
+    ShardRequest<PartOperation.Parameters> request = createRequest(query, selection, partitioner);
+    return IntStream.range(0, getKeptCount())
+        .mapToObj(index -> callTarget(index, request))
+        .toList();
+  }
+
+  /** More leading groups than {@code selection} asks for only tighten the search's bounds. */
+  private boolean repeatsFirstSelection(GroupSelection selection) {
+    if (selection.kind() != GroupSelection.Kind.LEADING
+        || firstSelection.kind() != GroupSelection.Kind.LEADING
+        || selection.maxRowCount() > firstSelection.maxRowCount()
+        || selection.restrictsHashes()
+        || !selection.scope().equals(RowScope.ALL)) {
+      return false;
+    }
+    ReportQuery requested = selection.adaptQuery(plan.query);
+    return requested.having().isEmpty()
+        && requested.getTotalOrder().equals(plan.query.getTotalOrder());
+  }
+
+  private ShardRequest<PartOperation.Parameters> createRequest(
+      ReportQuery query, GroupSelection selection, @Nullable Partitioner partitioner) {
+    return new ShardRequest<>(
+        query, new PartOperation.Parameters(plan.listSpansByLayer(), selection, partitioner));
+  }
+
+  private CompletableFuture<SourceOutput> callTarget(
+      int index, ShardRequest<PartOperation.Parameters> request) {
+    return route
+        .session()
+        .callTarget(keptTargets.get(index), route.context().partOperation(), request);
+  }
+}

@@ -1,0 +1,132 @@
+package com.caravel.adrollup.serving.routing;
+
+import com.caravel.adrollup.engine.ShardEngine;
+import com.caravel.adrollup.engine.ShardPlan;
+import com.caravel.adrollup.engine.result.GroupSelection;
+import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.engine.schedule.JobControl;
+import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.query.report.RangeSource;
+import com.caravel.adrollup.query.session.DayStripe;
+import com.caravel.adrollup.serving.shard.SealIndex;
+import com.caravel.adrollup.serving.shard.TableSpan;
+import com.caravel.adrollup.serving.shard.UncoveredRows;
+import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.ScanRequest;
+import com.caravel.adrollup.store.ScanSource;
+import com.caravel.adrollup.store.StoreSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One snapshot's rows of a query of one advertiser that the tables of some spans lack. Its
+ * <i>ordinary</i> rows are real events: all of the other times, and the spans' added rows.
+ */
+record ShardRows(
+    ShardEngine engine,
+    SealIndex index,
+    ReportQuery query,
+    StoreSnapshot snapshot,
+    DayStripe stripe) {
+  /** Returns the uncovered rows of each layer's spans. Call it on the event loop. */
+  CompletableFuture<List<UncoveredRows>> selectUncoveredRows(
+      List<List<TableSpan>> spansByLayer, JobControl control) {
+    Supplier<List<UncoveredRows>> selector =
+        () ->
+            spansByLayer.stream()
+                .map(
+                    spans ->
+                        UncoveredRows.selectRows(
+                            index,
+                            snapshot,
+                            Objects.requireNonNull(query.advertiser()),
+                            TablePlan.getWholeCells(query),
+                            spans,
+                            stripe))
+                .toList();
+    return spansByLayer.stream().flatMap(List::stream).anyMatch(TableSpan::hasCutoff)
+        ? engine.runJob(new Cancellation(), control, job -> job.runTask(selector))
+        : CompletableFuture.completedFuture(selector.get());
+  }
+
+  /** Returns the ordinary rows beside {@code uncovered}, which is of {@code spansByLayer}. */
+  SourceUnion selectOrdinaryRows(
+      List<List<TableSpan>> spansByLayer, List<UncoveredRows> uncovered) {
+    TimeRange cells = TablePlan.getWholeCells(query);
+    List<TimeRange> otherTimes =
+        new TimeRange(query.fromMs(), query.toMs())
+            .subtractRanges(
+                RangeSource.joinRanges(
+                    spansByLayer.stream()
+                        .flatMap(List::stream)
+                        .map(span -> span.clipRange(cells))));
+    List<ScanSource> sources = new ArrayList<>();
+    if (!otherTimes.isEmpty()) {
+      sources.add(stripe.restrictSource(new RangeSource(snapshot, otherTimes)));
+    }
+    uncovered.stream().map(UncoveredRows::addedRows).filter(Objects::nonNull).forEach(sources::add);
+    return new SourceUnion(sources);
+  }
+
+  /** Returns the groups of {@code signedRows}, or none and their number beyond {@code maxCount}. */
+  CompletableFuture<PartialResult> computeDelta(
+      @Nullable ScanSource signedRows,
+      int maxCount,
+      Cancellation cancellation,
+      JobControl control) {
+    ReportQuery deltaQuery =
+        query.toBuilder()
+            .metrics(Metric.SUMS)
+            .having(List.of())
+            .orderBy(List.of())
+            .limit(ReportQuery.NO_LIMIT)
+            .build();
+    CompletableFuture<PartialResult> noGroups =
+        CompletableFuture.completedFuture(
+            PartialResult.createEmpty(deltaQuery).selectRows(new int[0]));
+    if (signedRows == null) {
+      return noGroups;
+    }
+    return engine
+        .planQuery(deltaQuery, signedRows, control)
+        .thenCompose(
+            plan ->
+                (plan.getStats().getTotalRowCount() == 0
+                        ? noGroups
+                        : executeDelta(plan, maxCount, cancellation, control))
+                    .whenComplete((_, _) -> plan.close()));
+  }
+
+  private CompletableFuture<PartialResult> executeDelta(
+      ShardPlan plan, int maxCount, Cancellation cancellation, JobControl control) {
+    return engine
+        .execute(plan, GroupSelection.ofSignedGroups(maxCount), cancellation, control)
+        .thenCompose(
+            groups ->
+                engine
+                    .execute(plan, GroupSelection.ofAmountProbe(), cancellation, control)
+                    .thenApply(probe -> groups.withProfile(probe.getProfile())));
+  }
+
+  /** The rows of sources that share no event. */
+  record SourceUnion(List<ScanSource> sources) implements ScanSource {
+    @Override
+    public boolean hasArchivedRows(long fromMs, long toMs) {
+      return sources.stream().anyMatch(source -> source.hasArchivedRows(fromMs, toMs));
+    }
+
+    @Override
+    public List<Scan> planScans(ScanRequest request) {
+      List<Scan> scans = new ArrayList<>();
+      sources.forEach(source -> scans.addAll(source.planScans(request)));
+      return scans;
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package com.caravel.adrollup.serving.shard;
+
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.query.report.RangeSource;
+import com.caravel.adrollup.query.session.DayStripe;
+import com.caravel.adrollup.serving.placement.TableKey;
+import com.caravel.adrollup.store.RowDigest;
+import com.caravel.adrollup.store.ScanSource;
+import com.caravel.adrollup.store.StoreSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one snapshot's events of an advertiser differ from the tables of some spans. The rows of
+ * {@code digestsByDay}, {@code signedRows} and {@code addedRows} together count each event of the
+ * spans' days once.
+ *
+ * @param digestsByDay the digests of the rows that the snapshot leaves to the tables
+ * @param unconfirmedDays those whose digest the replica does not know
+ * @param changedDays those that may have {@code signedRows}
+ * @param signedRows may retract events of the tables; null if there are none
+ * @param addedRows real events that no table has and {@code signedRows} do not retract; null if
+ *     there are none
+ */
+public record UncoveredRows(
+    DigestMap digestsByDay,
+    List<Long> unconfirmedDays,
+    List<Long> changedDays,
+    @Nullable ScanSource signedRows,
+    @Nullable ScanSource addedRows) {
+  /**
+   * Selects the rows in {@code range} of those {@code spans} that are in {@code stripe}. Equal
+   * arguments give equal rows. Call it on a worker if a span has a cutoff, and else on the event
+   * loop.
+   *
+   * @param range whole quarter hours
+   */
+  public static UncoveredRows selectRows(
+      SealIndex index,
+      StoreSnapshot snapshot,
+      long advertiser,
+      TimeRange range,
+      List<TableSpan> spans,
+      DayStripe stripe) {
+    SortedMap<Long, RowDigest> digestsByDay = new TreeMap<>();
+    List<Long> unconfirmedDays = new ArrayList<>();
+    List<Long> changedDays = new ArrayList<>();
+    List<TimeRange> changedRanges = new ArrayList<>();
+    for (TableSpan span : spans) {
+      TimeRange times = span.clipRange(range);
+      if (stripe.listRanges(times.fromMs(), times.toMs()).isEmpty()) {
+        continue;
+      }
+      long day = span.dayStartMs();
+      index
+          .findDigest(snapshot, day, advertiser)
+          .ifPresentOrElse(digest -> digestsByDay.put(day, digest), () -> unconfirmedDays.add(day));
+      if (snapshot.getSealedRows().mayHaveUnsealedRows(day, day + TableKey.DAY_MS)) {
+        changedDays.add(day);
+        changedRanges.add(times);
+      }
+    }
+    return new UncoveredRows(
+        DigestMap.of(digestsByDay),
+        unconfirmedDays,
+        changedDays,
+        changedRanges.isEmpty()
+            ? null
+            : new RangeSource(
+                snapshot.getSealedRows().selectUnsealedRows(),
+                RangeSource.joinRanges(changedRanges.stream())),
+        null);
+  }
+}
