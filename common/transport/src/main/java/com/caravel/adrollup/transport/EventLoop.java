@@ -7,10 +7,19 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The single thread that owns a node's protocol state. All methods are thread-safe. A loop task
- * must not block; one that throws halts the node.
+ * The sequence of tasks that owns a node's protocol state. They run one at a time, though not
+ * always on one thread. All methods are thread-safe. A loop task must not block; one that throws
+ * halts the node.
  */
 public interface EventLoop extends Executor {
+  /**
+   * Works like {@link #execute}, but an idle loop may run task, and the tasks after it for about a
+   * millisecond, within this call. The caller must hold no lock.
+   */
+  default void dispatch(Runnable task) {
+    execute(task);
+  }
+
   /** Runs task on the loop after delayMs of monotonic time. */
   Timer schedule(long delayMs, Runnable task);
 

@@ -130,7 +130,7 @@ public final class Rpc {
     int formatVersion = selectRequestVersion(targetName);
     return network
         .send(targetName, lane, encodeMessage(formatVersion, endpoint.name(), request), timeoutMs)
-        .whenCompleteAsync((_, _) -> {}, loop)
+        .whenCompleteAsync((_, _) -> {}, loop::dispatch)
         .thenCompose(response -> readEnvelope(response, responseReader));
   }
 
@@ -168,7 +168,8 @@ public final class Rpc {
   private CompletableFuture<List<ByteBuffer>> receiveRequest(String peerName, ByteBuffer request) {
     return CompletableFuture.completedFuture(request)
         .thenComposeAsync(
-            bytes -> readEnvelope(bytes, envelope -> serveRequest(peerName, envelope)), loop)
+            bytes -> readEnvelope(bytes, envelope -> serveRequest(peerName, envelope)),
+            loop::dispatch)
         .exceptionally(this::encodeFailure);
   }
 

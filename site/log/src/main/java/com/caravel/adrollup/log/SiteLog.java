@@ -215,7 +215,7 @@ public final class SiteLog {
                     ? CompletableFuture.<T>failedFuture(
                         LogErrors.createStarting(environment.nodeName()))
                     : operation.apply(node),
-            environment.loop());
+            environment.loop()::dispatch);
   }
 
   private void publishStatus() {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.events;
 
+import com.caravel.adrollup.ingest.ContentEncoding;
 import com.caravel.adrollup.ingest.EventRules;
 import com.caravel.adrollup.ingest.IngestParser;
 import com.caravel.adrollup.ingest.IngestRequest;
@@ -14,15 +15,16 @@ import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.http.AsyncRouteHandler;
 import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.server.http.RouteHandler;
-import com.caravel.adrollup.server.http.SmallRequestHandler;
 import com.caravel.adrollup.server.metrics.MetricSink;
-import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -33,8 +35,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers {@code POST /v1/events}: admits, buffers and parses a request, and appends it to the log.
  */
-final class EventsHandler implements SmallRequestHandler {
+final class EventsHandler implements AsyncRouteHandler {
   private static final long RETRY_AFTER_MS = 100;
+  private static final int MAX_COMBINED_BODY_BYTES = 64 << 10;
   private static final Set<InputFormat> TEXT_FORMATS =
       Set.of(InputFormat.NDJSON, InputFormat.JSON, InputFormat.CSV);
 
@@ -61,45 +64,80 @@ final class EventsHandler implements SmallRequestHandler {
   }
 
   @Override
-  public void handle(Exchange exchange) throws IOException, InterruptedException {
-    senderMetrics.recordTokenUse(exchange.getPrincipal());
-    Settings initialSettings = environment.settings();
-    IngestResult result = parseBody(exchange, parseHeaders(exchange), initialSettings);
-    String position = Futures.await(saver.saveBatches(result.batches()));
-    sendResult(exchange, new SavedRequest(result, position), initialSettings);
-  }
-
-  /** Accepts uncompressed text, whose length bounds the time for which it delays its group. */
-  @Override
-  public boolean acceptsRequest(Exchange exchange) {
-    try {
-      return exchange.getHeader("content-encoding") == null
-          && TEXT_FORMATS.contains(InputFormat.fromContentType(exchange.getHeader("content-type")));
-    } catch (ServiceException _) {
-      return false;
-    }
-  }
-
-  @Override
   public CompletableFuture<RouteHandler> startRequest(Exchange exchange) {
     senderMetrics.recordTokenUse(exchange.getPrincipal());
     Settings initialSettings = environment.settings();
     IngestRequest request = parseHeaders(exchange);
-    long bodyBytes = exchange.getContentLength();
+    exchange.limitBody(request.maxBodyBytes());
+    CompletableFuture<SavedRequest> outcome =
+        canCombine(exchange, request)
+            ? saveCombined(exchange, request, initialSettings)
+            : saver
+                .checkWritable()
+                .thenCompose(_ -> saveSeparately(exchange, request, initialSettings));
+    return outcome.thenApply(saved -> _ -> sendResult(exchange, saved, initialSettings));
+  }
+
+  /** Accepts short uncompressed text, whose length bounds the delay that it causes its group. */
+  private static boolean canCombine(Exchange exchange, IngestRequest request) {
+    return exchange.getContentLength() >= 0
+        && exchange.getContentLength() <= MAX_COMBINED_BODY_BYTES
+        && request.encoding() == ContentEncoding.IDENTITY
+        && TEXT_FORMATS.contains(request.format());
+  }
+
+  private CompletableFuture<SavedRequest> saveCombined(
+      Exchange exchange, IngestRequest request, Settings initialSettings) {
+    int bodyBytes = (int) exchange.getContentLength();
     combiner.reserveMemory(bodyBytes);
-    return Futures.invokeSafely(
-            () -> {
-              byte[] body =
-                  exchange.readBody((int) Math.min(MAX_BODY_BYTES, request.maxBodyBytes()));
-              receivedBytes.add(body.length);
+    byte[] body = new byte[bodyBytes];
+    ByteBuf output = Unpooled.wrappedBuffer(body).clear();
+    return exchange
+        .receiveBody(part -> output.writeBytes(part, part.readerIndex(), part.readableBytes()))
+        .thenCompose(
+            _ -> {
+              receivedBytes.add(bodyBytes);
               ClockReading time = log.readClock();
               return combiner.saveRequest(
                   applyTimeLimits(request, time),
-                  body,
+                  new ByteArrayInputStream(body, 0, output.writerIndex()),
                   result -> approveResult(exchange, result, time, initialSettings));
             })
-        .whenComplete((_, _) -> combiner.releaseMemory(bodyBytes))
-        .thenApply(saved -> _ -> sendResult(exchange, saved, initialSettings));
+        .whenComplete((_, _) -> combiner.releaseMemory(bodyBytes));
+  }
+
+  /** Measures the age of the events after the upload, which can be long. */
+  private CompletableFuture<SavedRequest> saveSeparately(
+      Exchange exchange, IngestRequest request, Settings initialSettings) {
+    long maxQueueDelayMs = environment.settings().getMillis(EventsFeature.MAX_QUEUE_DELAY);
+    IngestAdmission.Permit permit =
+        admission.admitRequest(exchange.getContentLength(), maxQueueDelayMs);
+    BufferedBody body = new BufferedBody(permit);
+    return exchange
+        .receiveBody(body::appendBytes)
+        .thenCompose(
+            _ -> {
+              receivedBytes.add(body.getByteCount());
+              ClockReading time = log.readClock();
+              permit.enterQueue();
+              return environment
+                  .loop()
+                  .offload(
+                      WorkerPool.FOLD,
+                      () -> {
+                        permit.leaveQueue();
+                        IngestResult result =
+                            IngestParser.parse(body.openStream(), applyTimeLimits(request, time));
+                        approveResult(exchange, result, time, initialSettings);
+                        return result;
+                      });
+            })
+        .whenComplete((_, _) -> permit.close())
+        .thenCompose(
+            result ->
+                saver
+                    .saveBatches(result.batches())
+                    .thenApply(position -> new SavedRequest(result, position)));
   }
 
   private IngestRequest applyTimeLimits(IngestRequest request, ClockReading time) {
@@ -196,35 +234,5 @@ final class EventsHandler implements SmallRequestHandler {
     return value == null && !isBackfill && name.equals("zone_rules")
         ? LocalTimeZone.CURRENT_RULES
         : value;
-  }
-
-  /** Returns the approved events. Their age is measured after the upload, which can be long. */
-  private IngestResult parseBody(Exchange exchange, IngestRequest request, Settings initialSettings)
-      throws IOException, InterruptedException {
-    InputStream input = exchange.openBody(request.maxBodyBytes());
-    Futures.await(saver.checkWritable());
-    long maxQueueDelayMs = environment.settings().getMillis(EventsFeature.MAX_QUEUE_DELAY);
-    try (IngestAdmission.Permit permit =
-        admission.admitRequest(exchange.getContentLength(), maxQueueDelayMs)) {
-      BufferedBody body = new BufferedBody(input, permit);
-      receivedBytes.add(body.getByteCount());
-      ClockReading time = log.readClock();
-      permit.enterQueue();
-      // Virtual threads are not preempted, so parsing on one would delay refusals and health
-      // checks.
-      IngestResult result =
-          Futures.await(
-              environment
-                  .loop()
-                  .offload(
-                      WorkerPool.FOLD,
-                      () -> {
-                        permit.leaveQueue();
-                        return IngestParser.parse(
-                            body.openStream(), applyTimeLimits(request, time));
-                      }));
-      approveResult(exchange, result, time, initialSettings);
-      return result;
-    }
   }
 }

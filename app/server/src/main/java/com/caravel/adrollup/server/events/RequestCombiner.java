@@ -88,10 +88,10 @@ final class RequestCombiner {
    * @param resultCheck runs after parsing, and may throw to refuse the request as a whole
    */
   CompletableFuture<SavedRequest> saveRequest(
-      IngestRequest request, byte[] body, Consumer<IngestResult> resultCheck) {
+      IngestRequest request, ByteArrayInputStream body, Consumer<IngestResult> resultCheck) {
     CompletableFuture<SavedRequest> outcome = new CompletableFuture<>();
-    Member member = new Member(request, new ByteArrayInputStream(body), resultCheck, outcome);
-    addMember(member, body.length).run();
+    Member member = new Member(request, body, resultCheck, outcome);
+    addMember(member, body.available()).run();
     return outcome;
   }
 
@@ -101,7 +101,7 @@ final class RequestCombiner {
     openGroupBytes += bodyBytes;
     if (openGroupBytes >= MAX_GROUP_BYTES) {
       List<Member> group = takeOpenGroup();
-      return () -> loop.execute(() -> saveGroup(group));
+      return () -> loop.dispatch(() -> saveGroup(group));
     }
     if (isStartScheduled) {
       return () -> {};
@@ -111,7 +111,8 @@ final class RequestCombiner {
     nextStartMs =
         Math.max(nextStartMs + GROUP_INTERVAL_MS, nowMs - MAX_BURST_GROUPS * GROUP_INTERVAL_MS);
     long delayMs = Math.max(0, nextStartMs - nowMs);
-    return () -> loop.schedule(delayMs, () -> saveGroup(takeScheduledGroup()));
+    Runnable start = () -> saveGroup(takeScheduledGroup());
+    return delayMs == 0 ? () -> loop.dispatch(start) : () -> loop.schedule(delayMs, start);
   }
 
   private synchronized List<Member> takeScheduledGroup() {

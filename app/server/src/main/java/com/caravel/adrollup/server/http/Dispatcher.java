@@ -79,17 +79,12 @@ final class Dispatcher {
       } else if (isPreflight) {
         finishOnThread(_ -> exchange.sendBytes(204, "text/plain", new byte[0]));
       } else if (literalRoute != null
-          && literalRoute.handler() instanceof SmallRequestHandler handler
-          && stream.getContentLength() >= 0
-          && stream.getContentLength() <= SmallRequestHandler.MAX_BODY_BYTES
-          && handler.acceptsRequest(exchange)) {
+          && literalRoute.handler() instanceof AsyncRouteHandler handler) {
         exchange.setPrincipal(tokenVerifier.findCachedPrincipal(stream.getHeader("authorization")));
-        if (exchange.findPrincipal() != null
-            && stream.getReceiveBuffer().isComplete()
-            && !isAudited(literalRoute)) {
-          startSmallRequest(literalRoute, handler);
+        if (exchange.findPrincipal() != null && !isAudited(literalRoute)) {
+          startAsyncRequest(literalRoute, handler);
         } else {
-          startThread(() -> startSmallRequest(literalRoute, handler));
+          startThread(() -> startAsyncRequest(literalRoute, handler));
         }
       } else {
         finishOnThread(
@@ -119,7 +114,7 @@ final class Dispatcher {
       return principal != null && observer.isAudited(selectedRoute, principal);
     }
 
-    private void startSmallRequest(Route selectedRoute, SmallRequestHandler handler) {
+    private void startAsyncRequest(Route selectedRoute, AsyncRouteHandler handler) {
       CompletableFuture<RouteHandler> started =
           Futures.invokeSafely(
               () -> {

@@ -8,6 +8,7 @@ import com.caravel.adrollup.transport.Futures;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -142,6 +143,22 @@ public final class Exchange {
   public InputStream openBody(long maxBytes) {
     body.setLimit(maxBytes);
     return body;
+  }
+
+  /** Sets the limit of the body's size, and refuses a declared length above it. */
+  public void limitBody(long maxBytes) {
+    body.setLimit(maxBytes);
+  }
+
+  /**
+   * Passes each part of the body to consumer as it arrives, without a thread that waits for it.
+   * Call {@link #limitBody} first.
+   *
+   * @param consumer runs on the connection's event loop, must copy the part, and may throw to fail
+   *     the result
+   */
+  public CompletableFuture<Void> receiveBody(Consumer<ByteBuf> consumer) {
+    return body.forwardBytes(consumer);
   }
 
   public byte[] readBody(int maxBytes) throws IOException {

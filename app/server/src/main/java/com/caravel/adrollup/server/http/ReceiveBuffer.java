@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +27,17 @@ final class ReceiveBuffer {
   private @Nullable ClientException failure;
   private @Nullable CompletableFuture<Boolean> readable;
 
+  /** Takes arriving bytes in place of the chunks. */
+  private @Nullable Consumer<ByteBuf> receiver;
+
   synchronized void appendBytes(ByteBuf data, boolean isLast) {
     int length = data.readableBytes();
     isComplete = isLast;
     if (length == 0 || isReleased) {
+      return;
+    }
+    if (receiver != null) {
+      receiver.accept(data);
       return;
     }
     if (chunks.isEmpty() || chunks.getLast().writableBytes() < length) {
@@ -41,6 +49,25 @@ final class ReceiveBuffer {
     }
     chunks.getLast().writeBytes(data, data.readerIndex(), length);
     byteCount += length;
+  }
+
+  /**
+   * Passes the buffered bytes and all further ones to newReceiver, which must not throw. After
+   * null, bytes are buffered again.
+   */
+  synchronized void setReceiver(@Nullable Consumer<ByteBuf> newReceiver) {
+    receiver = newReceiver;
+    while (receiver != null && !chunks.isEmpty()) {
+      ByteBuf chunk = chunks.remove();
+      byteCount -= chunk.readableBytes();
+      receiver.accept(chunk);
+      chunk.release();
+    }
+  }
+
+  /** Returns why the body will never be complete, or null. */
+  synchronized @Nullable ClientException findFailure() {
+    return isComplete ? null : failure;
   }
 
   /** Drops the buffered bytes and all further ones. */

@@ -2,8 +2,14 @@ package com.caravel.adrollup.server.http;
 
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A request body with a size limit and a minimum rate. Not thread-safe. */
 final class RequestBody extends InputStream {
@@ -54,6 +60,13 @@ final class RequestBody extends InputStream {
     return count;
   }
 
+  /** Implements {@link Exchange#receiveBody}. This object must not be used until that ends. */
+  CompletableFuture<Void> forwardBytes(Consumer<ByteBuf> consumer) {
+    Forwarder forwarder = new Forwarder(consumer);
+    stream.getConnection().execute(forwarder::start);
+    return forwarder.result;
+  }
+
   /**
    * Reads and drops what has not arrived yet. Closing a socket with unread bytes resets the
    * connection, and a client that is still sending would then never see the refusal.
@@ -73,10 +86,7 @@ final class RequestBody extends InputStream {
   }
 
   private int awaitBytes(byte[] target, int offset, int length) throws IOException {
-    if (!started && stream.expectsContinue()) {
-      stream.sendContinue();
-    }
-    started = true;
+    startReading();
     failed = true;
     int count;
     while ((count = buffer.takeBytes(target, offset, length)) == 0) {
@@ -90,6 +100,86 @@ final class RequestBody extends InputStream {
       }
     }
     return count;
+  }
+
+  private void startReading() {
+    if (!started && stream.expectsContinue()) {
+      stream.sendContinue();
+    }
+    started = true;
+  }
+
+  /** Passes the body to a consumer. Only the connection's event loop calls it. */
+  private final class Forwarder {
+    final CompletableFuture<Void> result = new CompletableFuture<>();
+
+    private final Consumer<ByteBuf> consumer;
+    private @Nullable Throwable refusal;
+
+    Forwarder(Consumer<ByteBuf> consumer) {
+      this.consumer = consumer;
+    }
+
+    void start() {
+      startReading();
+      buffer.setReceiver(this::acceptBytes);
+      checkProgress();
+    }
+
+    /** Runs inside the protocol's decoder, so a refusal takes effect only after the read. */
+    private void acceptBytes(ByteBuf data) {
+      try {
+        timer.addBytes(data.readableBytes());
+        checkSize(timer.getByteCount());
+        consumer.accept(data);
+      } catch (RuntimeException e) {
+        refusal = e;
+        buffer.setReceiver(null);
+      }
+    }
+
+    private void checkProgress() {
+      stream.requestInput();
+      ClientException inputFailure = buffer.findFailure();
+      if (refusal != null) {
+        result.completeExceptionally(refusal);
+      } else if (inputFailure != null) {
+        failInput(inputFailure);
+      } else if (buffer.isComplete()) {
+        result.complete(null);
+      } else {
+        awaitInput();
+      }
+    }
+
+    private void awaitInput() {
+      long startNanos = System.nanoTime();
+      Future<?> timeout =
+          stream
+              .getConnection()
+              .getChannel()
+              .eventLoop()
+              .schedule(
+                  () -> failInput(ClientException.timedOut(timer.getByteCount())),
+                  timer.getMaxWaitNanos(),
+                  TimeUnit.NANOSECONDS);
+      var _ =
+          buffer
+              .waitForInput()
+              .thenRun(
+                  () -> {
+                    if (timeout.cancel(false)) {
+                      timer.addWait(System.nanoTime() - startNanos);
+                      checkProgress();
+                    }
+                  });
+    }
+
+    private void failInput(ClientException cause) {
+      failed = true;
+      buffer.setReceiver(null);
+      result.completeExceptionally(cause);
+    }
   }
 
   private void checkSize(long byteCount) {

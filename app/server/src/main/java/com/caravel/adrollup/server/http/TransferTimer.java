@@ -25,12 +25,21 @@ final class TransferTimer {
     byteCount += count;
   }
 
+  void addWait(long nanos) {
+    waitedNanos += nanos;
+  }
+
+  /** Returns the timeout of the next wait for the client. */
+  long getMaxWaitNanos() {
+    return Math.min(
+        limits.getTransferTimeoutNanos(byteCount) - waitedNanos, limits.idleTimeout().toNanos());
+  }
+
   /** Blocks until a read or write completes, or throws if the client is too slow. */
   void awaitClient(CompletableFuture<?> operation) throws IOException {
     long startNanos = System.nanoTime();
     try {
-      long remainingNanos = limits.getTransferTimeoutNanos(byteCount) - waitedNanos;
-      operation.get(Math.min(remainingNanos, limits.idleTimeout().toNanos()), TimeUnit.NANOSECONDS);
+      operation.get(getMaxWaitNanos(), TimeUnit.NANOSECONDS);
     } catch (TimeoutException e) {
       throw ClientException.timedOut(byteCount);
     } catch (ExecutionException e) {
@@ -39,7 +48,7 @@ final class TransferTimer {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("Interrupted while waiting for the client");
     } finally {
-      waitedNanos += System.nanoTime() - startNanos;
+      addWait(System.nanoTime() - startNanos);
     }
   }
 }

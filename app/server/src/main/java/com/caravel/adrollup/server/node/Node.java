@@ -155,7 +155,10 @@ public final class Node implements AutoCloseable {
         ConfigFiles.parseValue(
             "data_dir", config.dataDir(), path -> DataDirectoryLock.acquireLock(Path.of(path))));
     checkUpgradeBackups(config, disk, configuredTopology);
-    ThreadEventLoop loop = resources.add(new ThreadEventLoop(haltAction));
+    NodeSpec configuredNode = configuredTopology.findCurrentOrRetiredNode(config.name());
+    boolean isSiteNode = configuredNode != null && configuredNode.role() == NodeRole.SITE;
+    ThreadEventLoop loop =
+        resources.add(new ThreadEventLoop(haltAction, /* runsOnCallers= */ isSiteNode));
     TopologyStore topologyStore = TopologyStore.open(loop, disk, configuredTopology);
     topologyStore.setVerifier(topologyVerifier);
     NodeRemovedException.checkMembership(config, topologyStore.getTopology());

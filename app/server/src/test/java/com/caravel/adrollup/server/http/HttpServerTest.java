@@ -46,6 +46,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -63,6 +64,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class HttpServerTest {
+  private static final int MAX_COUNTED_BYTES = 3 << 20;
+
   record Greeting(String name, int count) {}
 
   private final BlockingQueue<CompletableFuture<String>> awaitedResults =
@@ -109,6 +112,7 @@ class HttpServerTest {
                     throw ServiceException.unavailable("shard_failed", "Failed", 0);
                   }
                 }));
+    router.addRoute("POST", "/count", Scope.REPORT, (AsyncRouteHandler) HttpServerTest::countBytes);
     router.addRoute("POST", "/await", Scope.REPORT, this::sendAwaitedResult);
     Topology topology = cluster.getDirectory().readTopology();
     verifier = new TokenVerifier(() -> topology, Clock.SYSTEM);
@@ -430,6 +434,53 @@ class HttpServerTest {
         return payload;
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"HTTP_1_1", "HTTP_2"})
+  void forwardsABodyToAnAsyncHandlerUpToItsLimit(HttpClient.Version version) throws Exception {
+    try (HttpClient client = HttpClient.newBuilder().version(version).build()) {
+      // Only a request without a body can upgrade the connection.
+      client.send(createRequest("/files/a/b").build(), HttpResponse.BodyHandlers.discarding());
+      for (int byteCount : new int[] {1, MAX_COUNTED_BYTES, 2 * MAX_COUNTED_BYTES, 70_000}) {
+        byte[] body = new byte[byteCount];
+        for (var publisher :
+            List.of(
+                HttpRequest.BodyPublishers.ofByteArray(body),
+                HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)))) {
+          HttpResponse<String> response =
+              client.send(
+                  createRequest("/count")
+                      .expectContinue(byteCount == 70_000)
+                      .POST(publisher)
+                      .build(),
+                  HttpResponse.BodyHandlers.ofString());
+          assertThat(response.version()).isEqualTo(version);
+          assertThat(response.body())
+              .matches(byteCount > MAX_COUNTED_BYTES ? ".*request_too_large.*" : "" + byteCount);
+        }
+      }
+    }
+  }
+
+  @Test
+  void failsAnAsyncHandlersBodyThatIsSlowOrTruncated() throws IOException {
+    try (Socket slow = sendRaw("POST /count", "Content-Length: 100\r\n\r\n{");
+        Socket truncated = sendRaw("POST /count", "Content-Length: 100\r\n\r\n{");
+        Socket malformed = sendRaw("POST /count", "Transfer-Encoding: chunked\r\n\r\nx\r\n\r\n")) {
+      truncated.shutdownOutput();
+      assertThat(readResponse(truncated)).contains("malformed_request");
+      assertThat(readResponse(malformed)).contains("malformed_request");
+      assertThat(readResponse(slow)).startsWith("HTTP/1.1 408").contains("request_timeout");
+    }
+  }
+
+  private static CompletableFuture<RouteHandler> countBytes(Exchange exchange) {
+    exchange.limitBody(MAX_COUNTED_BYTES);
+    AtomicInteger byteCount = new AtomicInteger();
+    return exchange
+        .receiveBody(part -> byteCount.addAndGet(part.readableBytes()))
+        .thenApply(_ -> _ -> exchange.sendJson(200, byteCount.get()));
   }
 
   private void sendAwaitedResult(Exchange exchange) throws IOException, InterruptedException {

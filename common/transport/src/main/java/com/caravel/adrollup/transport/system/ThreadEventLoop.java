@@ -33,24 +33,37 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
   private static final long IDLE_TIMEOUT_SECONDS = 60;
 
   private final ScheduledThreadPoolExecutor loopExecutor;
+  private final LoopQueue readyTasks;
+  private final boolean runsOnCallers;
   private final Map<WorkerPool, Executor> workers = new EnumMap<>(WorkerPool.class);
   private final List<ExecutorService> threadPools = new ArrayList<>();
   private final Consumer<Throwable> haltAction;
   private final Set<Runnable> mappingErrorListeners = new CopyOnWriteArraySet<>();
   private final AtomicBoolean stopped = new AtomicBoolean();
 
+  /** Starts a loop whose tasks all run on its own thread. */
+  public ThreadEventLoop(Consumer<Throwable> haltAction) {
+    this(haltAction, /* runsOnCallers= */ false);
+  }
+
   /**
    * Starts the loop.
    *
    * @param haltAction ends the process; called at most once
+   * @param runsOnCallers whether {@link #dispatch} and finished workers run an idle loop's tasks
+   *     themselves. That saves a wake-up for each message and disk write, and suits a node whose
+   *     loop tasks are all short. Longer ones would stall network threads and hold the workers that
+   *     queries wait for (journal/site-hand-offs.md).
    */
-  public ThreadEventLoop(Consumer<Throwable> haltAction) {
+  public ThreadEventLoop(Consumer<Throwable> haltAction, boolean runsOnCallers) {
     this.haltAction = haltAction;
+    this.runsOnCallers = runsOnCallers;
     loopExecutor =
         new ScheduledThreadPoolExecutor(
             1, createThreadFactory("loop"), new ThreadPoolExecutor.DiscardPolicy());
     loopExecutor.setRemoveOnCancelPolicy(true);
     loopExecutor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    readyTasks = new LoopQueue(loopExecutor);
     for (WorkerPool pool : WorkerPool.values()) {
       ExecutorService threads = createThreadPool(pool);
       threadPools.add(threads);
@@ -65,22 +78,49 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
 
   @Override
   public void execute(Runnable task) {
-    loopExecutor.execute(() -> runOrHalt(task));
+    readyTasks.queueTask(() -> runOrHalt(task));
+  }
+
+  @Override
+  public void dispatch(Runnable task) {
+    // A virtual thread can be descheduled for long, while it would hold the loop.
+    if (runsOnCallers && !Thread.currentThread().isVirtual()) {
+      readyTasks.runOrQueueTask(() -> runOrHalt(task));
+    } else {
+      execute(task);
+    }
   }
 
   @Override
   public Timer schedule(long delayMs, Runnable task) {
+    // A timer can be cancelled after it has expired, while its task waits in the queue.
+    AtomicBoolean isCancelled = new AtomicBoolean();
+    Runnable guardedTask =
+        () -> {
+          if (!isCancelled.get()) {
+            runOrHalt(task);
+          }
+        };
+    if (delayMs <= 0) {
+      readyTasks.queueTask(guardedTask);
+      return () -> isCancelled.set(true);
+    }
     ScheduledFuture<?> scheduled =
-        loopExecutor.schedule(() -> runOrHalt(task), delayMs, TimeUnit.MILLISECONDS);
-    return () -> scheduled.cancel(false);
+        loopExecutor.schedule(
+            () -> readyTasks.runOrQueueTask(guardedTask), delayMs, TimeUnit.MILLISECONDS);
+    return () -> {
+      isCancelled.set(true);
+      scheduled.cancel(false);
+    };
   }
 
   @Override
   public <T extends @Nullable Object> CompletableFuture<T> offload(
       WorkerPool pool, Callable<T> task) {
     CompletableFuture<T> result = new CompletableFuture<>();
+    Executor completer = pool == WorkerPool.LOW_PRIORITY_QUERY ? this : this::dispatch;
     Objects.requireNonNull(workers.get(pool))
-        .execute(() -> runOrHalt(() -> execute(Futures.callDeferred(task, result))));
+        .execute(() -> runOrHalt(() -> completer.execute(Futures.callDeferred(task, result))));
     return result;
   }
 
