@@ -2,6 +2,7 @@ package com.caravel.adrollup.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import com.caravel.adrollup.store.cube.RememberedPlans;
 
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
@@ -108,7 +109,7 @@ class CubeTest {
     List<SealedDay> days = new ArrayList<>();
     for (long levelMemoryBytes : List.of(Long.MAX_VALUE, 0L)) {
       CubeLimits limits = new CubeLimits(2, 1 << 24, levelMemoryBytes);
-      CubeFactory cubes = new CubeFactory(directory, limits, AdvertiserZones.UTC, 1, () -> {});
+      CubeFactory cubes = new CubeFactory(directory, limits, AdvertiserZones.UTC, new RememberedPlans(), 1, () -> {});
       days.add(SealWriter.writeDay(cubes, contents.partitions(), EVENT_COUNT));
     }
 

@@ -56,7 +56,7 @@ class RollupVerifierTest {
     return verifier.findWrongRollups(
         new RollupSet(
             original.fileName(),
-            original.advertiser(),
+            original.advertiser(), original.measures(),
             original.rawScans(),
             tables,
             original.structureCheck()));

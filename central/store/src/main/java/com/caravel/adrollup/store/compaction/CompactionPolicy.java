@@ -14,9 +14,9 @@ import java.util.function.ToLongFunction;
 
 /**
  * Size-tiered compaction within one UTC day. Small segments are merged, mostly in one pass. Large
- * ones, such as those of a full memtable, are not rewritten; they only get a common cube. Every
- * cube is built from raw rows, so a row's cost is the number of builds that include it.
- * journal/cube-compaction.md models that.
+ * ones, such as those of a full memtable, are not rewritten; they only get a common cube. A cube
+ * sums those of its inputs, until it is so much larger that it needs other tables.
+ * journal/cube-compaction.md models the tiers, and journal/summed-cubes.md measures them.
  */
 public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
   /** While a day receives rows, a merge must be this many times its largest input. */
@@ -89,7 +89,7 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
     int triggerRowCount =
         Math.max(2 * getLargeSegmentRows(), maxSegmentRows / 2 / Math.max(1, denseGroups.size()));
     return selectFirst(
-            denseGroups, group -> selectSegmentMerge(group, DENSE_GROWTH_FACTOR, triggerRowCount))
+            denseGroups, group -> selectSegmentMerge(group, DENSE_GROWTH_FACTOR, triggerRowCount).map(CompactionPolicy::omitInputsWithoutCube))
         .or(() -> selectSegmentMerge(sparse, BUSY_GROWTH_FACTOR, maxSegmentRows))
         .or(
             () ->
@@ -104,6 +104,12 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
                     selectCubeTier(
                         filterPartitions(large, partition -> partition.hasCube()),
                         BUSY_GROWTH_FACTOR)));
+  }
+
+  /** Leaves the newest inputs for a later merge if the cube of the others is then only a sum. */
+  private static CompactionJob omitInputsWithoutCube(CompactionJob job) {
+    List<Partition> inputs = filterPartitions(job.inputs(), Partition::hasCube);
+    return job.kind() == CompactionJob.Kind.MERGE_SEGMENTS && inputs.size() > 1 ? new CompactionJob(inputs, job.kind()) : job;
   }
 
   /**

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.store.compaction;
 
+import com.caravel.adrollup.store.cube.CubeFile;
+import com.caravel.adrollup.store.cube.CubeInput;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ReadBuffers;
@@ -38,7 +40,7 @@ public record JobRunner(
       return writer.finishPartitions(
           switch (job.kind()) {
             case MERGE_SEGMENTS, MERGE_SEGMENTS_ONLY -> mergeSegments(job, writer);
-            case BUILD_CUBE -> List.of(buildCube(job.inputs(), writer));
+            case BUILD_CUBE -> List.of(buildCube(job.inputs(), listCubeInputs(job.inputs()), writer));
             case PURGE -> purgePartition(job.inputs().getFirst(), writer);
             case EXPIRE_SEGMENTS -> expirePartitions(job.inputs(), writer);
             case DELETE_CUBES ->
@@ -56,7 +58,19 @@ public record JobRunner(
         job.inputs().getFirst(),
         writeMergedSegments(Partition.listSegments(job.inputs()), policy.maxSegmentRows(), writer),
         job.kind() == CompactionJob.Kind.MERGE_SEGMENTS,
-        writer);
+        job.inputs().stream().allMatch(this::keepsEvents) ? listCubeInputs(job.inputs()) : List.of(), writer); }
+
+  /** Returns whether a merge leaves the events of each of input's sections as they are. */
+  private boolean keepsEvents(Partition input) {
+    ReadBuffers buffers = new ReadBuffers();
+    return input.purgedCount() == retention.purgedAdvertisers().size()
+        && input.segments().stream().filter(segment -> segment.getMetadata().retractionCount() > 0)
+            .flatMapToInt(segment -> segment.listSections(buffers))
+            .allMatch(sectionId -> Sections.getEventWeight(sectionId) >= 0);
+  }
+
+  private static List<CubeInput> listCubeInputs(List<Partition> partitions) {
+    return partitions.stream().map(input -> new CubeInput(input.segments(), input.rollups() instanceof CubeFile cube ? cube : null)).toList();
   }
 
   private List<Partition> purgePartition(Partition input, PartitionWriter writer)
@@ -85,7 +99,7 @@ public record JobRunner(
     // Further jobs purge the other segments, and then build the cube and seal the day again.
     return isIncremental && !segments.isEmpty()
         ? List.of(new Partition(List.copyOf(segments), null, input.purgedCount()))
-        : createOutputs(input, segments, input.rollups() != null, writer);
+        : createOutputs(input, segments, input.rollups() != null, List.of(), writer);
   }
 
   private boolean hasPurgedRows(Segment segment) {
@@ -96,7 +110,7 @@ public record JobRunner(
 
   /** Returns one partition of segments, which have no purged rows, or none if there are none. */
   private List<Partition> createOutputs(
-      Partition input, List<Segment> segments, boolean withCube, PartitionWriter writer)
+      Partition input, List<Segment> segments, boolean withCube, List<CubeInput> cubeInputs, PartitionWriter writer)
       throws IOException {
     if (segments.isEmpty()) {
       return List.of();
@@ -104,7 +118,7 @@ public record JobRunner(
     Partition output = input.withFiles(segments, null, retention.purgedAdvertisers().size());
     return List.of(
         withCube && output.getRowCount() >= policy.minRollupRows()
-            ? buildCube(List.of(output), writer)
+            ? buildCube(List.of(output), cubeInputs, writer)
             : output);
   }
 
@@ -149,13 +163,13 @@ public record JobRunner(
     }
   }
 
-  private Partition buildCube(List<Partition> inputs, PartitionWriter writer) throws IOException {
+  private Partition buildCube(List<Partition> inputs, List<CubeInput> cubeInputs, PartitionWriter writer) throws IOException {
     List<Segment> segments = Partition.listSegments(inputs);
     return inputs
         .getFirst()
         .withFiles(
             segments,
-            writer.addSummary(cubes.buildCube(segments)),
+            writer.addSummary(cubes.buildCube(segments, cubeInputs)),
             inputs.stream().mapToInt(Partition::purgedCount).min().orElseThrow());
   }
 

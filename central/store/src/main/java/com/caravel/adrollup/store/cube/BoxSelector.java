@@ -1,5 +1,8 @@
 package com.caravel.adrollup.store.cube;
 
+import java.util.IntSummaryStatistics;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import com.caravel.adrollup.store.file.IntArray;
 import java.util.Arrays;
 
@@ -17,11 +20,17 @@ final class BoxSelector {
     this.translations = translations;
     this.target = target;
     this.box = box;
-    targetTranslations = translations.listTranslations(source, target);
+    targetTranslations = new IntArray[Cuboid.AXIS_COUNT];
+    Arrays.setAll(targetTranslations, axis -> hasOneCode(axis) ? IntArray.EMPTY : translations.findTranslation(axis, source.getLevel(axis), target.getLevel(axis)));
   }
 
-  IntArray getTranslation(int axis) {
-    return targetTranslations[axis];
+  /** Returns a test that accepts at least the entries of the source that have rows in the box. */
+  Predicate<IndexPage> createEntryFilter() {
+    Predicate<IndexPage> filter = _ -> true;
+    for (int axis = 0; axis < Cuboid.AXIS_COUNT; axis++) {
+      filter = box.isRestricted(axis) && !hasOneCode(axis) ? filter.and(createEntryFilter(axis)) : filter;
+    }
+    return filter;
   }
 
   /** Selects rows with the codes of the source. */
@@ -49,17 +58,28 @@ final class BoxSelector {
     }
   }
 
+  private Predicate<IndexPage> createEntryFilter(int axis) {
+    IntArray translation = targetTranslations[axis];
+    int low = box.getLow(axis);
+    int high = box.getHigh(axis);
+    IntSummaryStatistics codes = (translation.getLength() == 0 ? IntStream.of(low, high)
+                : IntStream.range(0, translation.getLength()).filter(code -> translation.get(code) >= low && translation.get(code) <= high))
+            .summaryStatistics();
+    return entry -> entry.getLow(axis) <= codes.getMax() && entry.getHigh(axis) >= codes.getMin();
+  }
+
+  private boolean hasOneCode(int axis) {
+    return axis != Cuboid.TIME_AXIS && translations.axes().get(axis).getCodeCount(target.getLevel(axis)) == 1;
+  }
+
   private void translateAxis(CodeBatch batch, int axis, boolean isRaw) {
     int[] codes = batch.codes[axis];
-    if (axis != Cuboid.TIME_AXIS) {
-      LevelCodes levels = translations.axes().get(axis);
-      if (levels.getCodeCount(target.getLevel(axis)) == 1) {
-        Arrays.fill(codes, 0, batch.size, 0);
-        return;
-      }
-      if (isRaw) {
-        levels.convertToRanks(codes, batch.size);
-      }
+    if (hasOneCode(axis)) {
+      Arrays.fill(codes, 0, batch.size, 0);
+      return;
+    }
+    if (isRaw && axis != Cuboid.TIME_AXIS) {
+      translations.axes().get(axis).convertToRanks(codes, batch.size);
     }
     if (targetTranslations[axis].getLength() > 0) {
       targetTranslations[axis].translateCodes(codes, batch.size);

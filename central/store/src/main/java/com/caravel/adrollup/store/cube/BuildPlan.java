@@ -34,12 +34,15 @@ record BuildPlan(Cuboid cuboid, double rowCount, boolean isTemporary, List<Build
           .orElseThrow()
           .children
           .add(plan);
-      plans.add(plan);
-    }
-    insertTemporaryTables(rowCounts);
+      plans.add(plan); } }
+
+  /** Returns a copy in which all tables have factor times the rows. */
+  BuildPlan scaleRowCounts(double factor) {
+    return new BuildPlan(cuboid, factor * rowCount, isTemporary, children.stream().map(child -> child.scaleRowCounts(factor)).toList());
   }
 
-  private void insertTemporaryTables(double[] rowCounts) {
+  /** Adds tables whose children then read fewer rows than they cost. */
+  void insertTemporaryTables(double[] rowCounts) {
     while (children.size() > 1) {
       ToDoubleFunction<Cuboid> saving =
           candidate -> {

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.store.column.PackedColumn;
+import java.util.List;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.Grain;
@@ -10,19 +12,29 @@ import java.util.Arrays;
 /** Up to 1,024 rows on their way into a table, in columns. Not thread-safe. */
 final class CodeBatch {
   static final int COUNT = 0;
-  static final int COST = 1;
+  
   static final int REVENUE = 2;
 
-  final int[][] codes;
+  /** The amounts that follow the count in measures, as in a {@link TreeFile}. */
+  final List<Measure> amounts;
+
+final int[][] codes;
   final long[][] measures;
   final int[] types;
   int size;
   private final int[] positions;
 
-  CodeBatch(long maxRowCount) {
+  /** Has a bit for each measure that is read and moved. The others stay 0. */
+  private final int measureMask;
+
+  CodeBatch(long maxRowCount, List<Measure> amounts) { this(maxRowCount, amounts, -1); }
+
+  CodeBatch(long maxRowCount, List<Measure> amounts, int measureMask) {
+    this.amounts = amounts;
+    this.measureMask = measureMask;
     int capacity = (int) Math.min(maxRowCount, Scan.MAX_BATCH_ROW_COUNT);
     codes = new int[Cuboid.AXIS_COUNT][capacity];
-    measures = new long[IndexPage.MEASURE_COUNT][capacity];
+    measures = new long[1 + amounts.size()][capacity];
     types = new int[capacity];
     positions = new int[capacity];
   }
@@ -52,20 +64,45 @@ final class CodeBatch {
           codes[Cuboid.TIME_AXIS]);
       scan.readTypeCodes(buffers, row, count, types);
       Arrays.fill(measures[COUNT], 0, count, 1);
-      scan.readMeasure(buffers, Measure.COST_MICROS, row, count, measures[COST]);
-      scan.readMeasure(buffers, Measure.REVENUE_MICROS, row, count, measures[REVENUE]);
+      for (int measure = 1; measure < measures.length; measure++) {
+        if (hasMeasure(measure)) { scan.readMeasure(buffers, amounts.get(measure - 1), row, count, measures[measure]); }
+      }
       size = count;
       action.run();
       row += count;
     }
   }
 
-  /** Keeps the raw rows of typeCode. */
-  void retainType(int typeCode) {
-    Arrays.fill(positions, 0, size, 0);
-    markOutliers(types, typeCode, typeCode, size, positions);
-    removeOutliers();
+  /** Fills this batch with the leaf that is the selected entry of page. Overwrites column. */
+  void readLeaf(IndexPage page, PackedColumn column) {
+    size = (int) page.getRowCount();
+    for (int axis = 0; axis < Cuboid.AXIS_COUNT; axis++) {
+      page.loadColumn(axis, column);
+      column.readInts(0, size, codes[axis]);
+    }
+    for (int measure = 0; measure < measures.length; measure++) {
+      int stored = measure == COUNT ? COUNT : page.getFile().findAmount(amounts.get(measure - 1));
+      if (stored < 0) {
+        Arrays.fill(measures[measure], 0, size, 0);
+      } else if (hasMeasure(measure)) {
+        page.loadColumn(Cuboid.AXIS_COUNT + stored, column);
+        column.readLongs(0, size, measures[measure], positions);
+      }
+    }
   }
+
+  /** Writes the positions of the raw rows of typeCode to target, and returns their number. */
+  int findRows(int typeCode, int[] target) {
+    int count = 0;
+    for (int row = 0; row < size; row++) {
+      target[count] = row;
+      count += types[row] == typeCode ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Keeps the raw rows of typeCode. */
+  void retainType(int typeCode) { retainPositions(findRows(typeCode, positions)); }
 
   /** Keeps the rows in box. */
   void retainRows(Box box) {
@@ -82,6 +119,8 @@ final class CodeBatch {
     }
   }
 
+  private boolean hasMeasure(int measure) { return (measureMask & (1 << measure)) != 0; }
+
   /** Removes the rows whose elements of positions are negative. */
   private void removeOutliers() {
     int keptCount = 0;
@@ -90,21 +129,26 @@ final class CodeBatch {
       positions[keptCount] = row;
       keptCount += ~sign >>> (Integer.SIZE - 1);
     }
-    if (keptCount < size) {
+    retainPositions(keptCount);
+}
+
+ private void retainPositions(int keptCount) {
+if (keptCount < size) {
       size = keptCount;
       compactColumns();
     }
   }
 
   private void compactColumns() {
+    int count = size;
+    int[] sources = positions;
     for (int[] column : codes) {
-      for (int row = 0; row < size; row++) {
-        column[row] = column[positions[row]];
-      }
+      for (int row = 0; row < count; row++) { column[row] = column[sources[row]]; }
     }
-    for (long[] column : measures) {
-      for (int row = 0; row < size; row++) {
-        column[row] = column[positions[row]];
+    for (int measure = 0; measure < measures.length; measure++) {
+      if (hasMeasure(measure)) {
+        long[] column = measures[measure];
+        for (int row = 0; row < count; row++) { column[row] = column[sources[row]]; }
       }
     }
   }

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.model.event.Measure;
+import com.caravel.adrollup.store.column.PackedColumn;
+import java.util.stream.Stream;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.store.AdvertiserZones;
@@ -30,7 +33,10 @@ import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the {@link CubeFile} of some segments, on several threads and in bounded memory. */
+/**
+ * Writes the {@link CubeFile} of some segments, on several threads and in bounded memory. It sums the
+ * tables of earlier cubes where it can, and reads raw rows otherwise.
+ */
 final class CubeBuilder implements Closeable {
   static final int MAX_SAMPLE_ROWS = 1 << 20;
 
@@ -40,6 +46,17 @@ final class CubeBuilder implements Closeable {
    */
   private static final int MIN_SCATTERED_SEGMENT_COUNT = 32;
 
+  /**
+   * Sums lack the finer rollups that more rows pay for, so a partition of this many times the rows
+   * for which its inputs' tables were chosen is built from raw rows.
+   */
+  private static final int MAX_SUMMED_GROWTH = 24;
+
+  /** A summed section samples one row in this many, and any other large one in four times as many. */
+  private static final int ROWS_PER_SAMPLE = 64;
+
+  private static final int MIN_SUMMED_SAMPLE_ROWS = 2048;
+
   private static final long MIN_DAY_SPAN_MS = Duration.ofHours(12).toMillis();
 
   private final StoreDirectory storeDirectory;
@@ -48,6 +65,14 @@ final class CubeBuilder implements Closeable {
   private final SpillArena arena;
   private final DataFileWriter file;
   private final List<Segment> segments;
+  private final RememberedPlans plans;
+  private final List<Measure> amounts = TreeFile.BUILT_IN_AMOUNTS;
+
+  /** The inputs whose cubes are summed, which are none if all rows are read. */
+  private final List<CubeInput> inputs;
+
+  private final long plannedRowCount;
+  private final int spanClass;
   private final long dayStartMs;
   private final boolean spansMostOfDay;
   private final boolean isScattered;
@@ -63,16 +88,11 @@ final class CubeBuilder implements Closeable {
 
   private record Task(long rowCount, Action action) {}
 
-  CubeBuilder(
-      StoreDirectory storeDirectory,
-      CubeLimits limits,
-      ParallelTasks tasks,
-      SpillArena arena,
-      DataFileWriter file,
-      List<Segment> segments) {
-    this.storeDirectory = storeDirectory;
-    this.limits = limits;
-    this.tasks = tasks;
+  CubeBuilder(CubeFactory factory, SpillArena arena, DataFileWriter file, List<Segment> segments, List<CubeInput> candidates) {
+    storeDirectory = factory.directory();
+    limits = factory.limits();
+    tasks = factory.createTasks();
+    plans = factory.plans();
     this.arena = arena;
     this.file = file;
     this.segments = segments;
@@ -83,13 +103,21 @@ final class CubeBuilder implements Closeable {
             .summaryStatistics();
     dayStartMs = Grain.DAY.getCellStart(timesMs.getMin());
     spansMostOfDay = timesMs.getMax() - timesMs.getMin() >= MIN_DAY_SPAN_MS;
-    long rowCount =
-        segments.stream().mapToLong(segment -> segment.getMetadata().rows().rowCount()).sum();
+    long rowCount = new CubeInput(segments, null).countRows();
     isScattered =
         spansMostOfDay
             && Math.max(segments.size(), rowCount / limits.getMinBaseRows())
                 >= MIN_SCATTERED_SEGMENT_COUNT;
+    spanClass = PackedColumn.getWidth((timesMs.getMax() - timesMs.getMin()) / TimeCells.QUARTER_MS);
+    double meanPlannedRowCount = candidates.stream().mapToDouble(input -> (double) input.getPlannedRowCount() * input.countRows() / rowCount).sum();
+    boolean isSummed = !spansMostOfDay && rowCount <= MAX_SUMMED_GROWTH * meanPlannedRowCount;
+    inputs = isSummed ? candidates : List.of();
+    plannedRowCount = isSummed ? (long) Math.ceil(meanPlannedRowCount) : 0;
   }
+
+  RememberedPlans getPlans() { return plans; }
+
+  int getSpanClass() { return spanClass; }
 
   CubeLimits getLimits() {
     return limits;
@@ -140,11 +168,12 @@ final class CubeBuilder implements Closeable {
 
   CubeFile.Metadata writeBody(AdvertiserZones zones) throws IOException {
     List<SectionInput> sections = listSections(zones);
-    List<LevelCodes> axes = numberValues(sections);
+    findSummedParts(sections);
+List<LevelCodes> axes = numberValues(sections);
     for (SectionInput section : sections) {
       addTask(
           section.rowCount,
-          () -> startSection(section, new Translations(axes, section.midnightQuarter)));
+          () -> startSection(section, new Translations(axes, section.midnightQuarter, null)));
     }
     runRounds();
     List<long[]> directory = new ArrayList<>();
@@ -158,27 +187,12 @@ final class CubeBuilder implements Closeable {
     return new CubeFile.Metadata(
         dayStartMs,
         isScattered(),
-        TableWriter.writeRows(file, CubeFile.DIRECTORY_COLUMN_COUNT, directory),
-        levels);
+        TableWriter.writeRows(file, CubeFile.DIRECTORY_COLUMN_COUNT, directory), levels, amounts, plannedRowCount);
   }
 
   private List<SectionInput> listSections(AdvertiserZones zones) {
-    Map<Integer, List<TableScan>> scansBySection = new TreeMap<>();
-    ReadBuffers buffers = new ReadBuffers();
-    for (Segment segment : segments) {
-      for (int sectionId :
-          segment.listSections(buffers).filter(id -> Sections.getEventWeight(id) != 0).toArray()) {
-        segment.addScan(
-            buffers,
-            sectionId,
-            Sections.getAdvertiser(segment.getDictionary(), sectionId),
-            Long.MIN_VALUE,
-            Long.MAX_VALUE,
-            scansBySection.computeIfAbsent(sectionId, _ -> new ArrayList<>()));
-      }
-    }
     List<SectionInput> sections = new ArrayList<>();
-    scansBySection.forEach(
+ new CubeInput(segments, null).listScans().forEach(
         (sectionId, scans) -> {
           long offsetMs =
               zones.getOffsetMs(
@@ -187,26 +201,41 @@ final class CubeBuilder implements Closeable {
               new SectionInput(
                   sectionId,
                   scans,
-                  Math.floorMod(-offsetMs / TimeCells.QUARTER_MS, TimeCells.QUARTER_COUNT)));
+                  Math.floorMod(-offsetMs / TimeCells.QUARTER_MS, TimeCells.QUARTER_COUNT), amounts));
         });
     sections.removeIf(section -> section.rowCount < limits.minSectionRows() && !isScattered());
     return sections;
   }
 
-  /** Reads all rows, to count each section's events and to find the tuples that they use. */
+  private void findSummedParts(List<SectionInput> sections) {
+    List<Map<Integer, List<TableScan>>> scansByInput = inputs.stream().map(CubeInput::listScans).toList();
+    List<ReadBuffers> buffers = Stream.generate(ReadBuffers::new).limit(inputs.size()).toList();
+    for (SectionInput section : sections) {
+      SummedSection summed = new SummedSection(new ArrayList<>(), new ArrayList<>());
+      for (int index = 0; index < inputs.size(); index++) {
+        CubeFile cube = inputs.get(index).cube();
+        List<TableScan> scans = scansByInput.get(index).getOrDefault(section.sectionId, List.of());
+        SummedSection.Part part = cube == null || scans.isEmpty() ? null : SummedSection.Part.find(cube, buffers.get(index), section, scans);
+        if (part == null) { summed.rawScans().addAll(scans); } else { summed.parts().add(part); }
+      }
+      if (summed.isSufficient(section.rowCount, limits)) { section.sumParts(summed); }
+    }
+  }
+
+  /** Counts the events that no summed table has, and finds the tuples that all rows use. */
   private List<LevelCodes> numberValues(List<SectionInput> sections) throws IOException {
     Dictionary dictionary = segments.getFirst().getDictionary();
     CodeSet[] usedTuples =
         DimensionGroup.ALL.stream()
             .map(group -> new CodeSet(dictionary.getTupleCount(group)))
             .toArray(CodeSet[]::new);
+    for (CubeInput input : inputs) {
+      CubeFile cube = input.cube();
+      if (cube != null) { addTask(input.countRows(), () -> collectTuples(cube, usedTuples)); }
+    }
     for (SectionInput section : sections) {
-      int scansPerTask =
-          Math.clamp(
-              (long) section.scans.size() * MAX_SAMPLE_ROWS / section.rowCount,
-              1,
-              section.scans.size());
-      section.scans.stream()
+      int scansPerTask = Math.clamp((long) section.scans.size() * MAX_SAMPLE_ROWS / section.rowCount, 1, section.scans.size());
+      section.listUncountedScans().stream()
           .gather(Gatherers.windowFixed(scansPerTask))
           .forEach(
               scans -> addTask(section.rowCount, () -> inspectScans(section, scans, usedTuples)));
@@ -221,10 +250,20 @@ final class CubeBuilder implements Closeable {
     return List.of(axes);
   }
 
-  private static void inspectScans(
+  private static void collectTuples(CubeFile cube, CodeSet[] usedTuples) {
+    for (int axis = 0; axis < usedTuples.length; axis++) {
+      Level level = cube.getLevel(axis, Cuboid.BASE.getLevel(axis));
+      for (int start = 0; start < level.getCodeCount(); start += LevelCodes.BATCH_SIZE) {
+        int[] tuples = level.readTuples(start, Math.min(level.getCodeCount(), start + LevelCodes.BATCH_SIZE));
+        usedTuples[axis].addCodes(tuples, tuples.length);
+      }
+    }
+  }
+
+  private void inspectScans(
       SectionInput section, List<TableScan> scans, CodeSet[] usedTuples) {
     ReadBuffers buffers = new ReadBuffers();
-    CodeBatch batch = new CodeBatch(section.rowCount);
+    CodeBatch batch = new CodeBatch(section.rowCount, amounts);
     for (TableScan scan : scans) {
       batch.readScan(
           scan,
@@ -241,17 +280,19 @@ final class CubeBuilder implements Closeable {
   }
 
   private void startSection(SectionInput section, Translations translations) throws IOException {
-    long sampleCount =
-        section.rowCount <= limits.getMaxTaskRows() / 2
-            ? section.rowCount
-            : Math.min(MAX_SAMPLE_ROWS, Math.max(64, section.rowCount / 256));
-    List<CubeRows> samples = section.sampleRows(sampleCount, translations);
-    for (int typeCode = 0; typeCode < EventType.BUILT_IN_COUNT; typeCode++) {
-      if (section.countEvents(typeCode) > 0) {
-        new TableBuilder(this, section, typeCode, translations, samples.get(typeCode))
-            .buildTables();
-      }
+    for (var sample : section.sampleRows(getSampleCount(section), translations).entrySet()) {
+      new TableBuilder(this, section, sample.getKey(), translations, sample.getValue()).buildTables();
     }
+  }
+
+  private long getSampleCount(SectionInput section) {
+    if (section.getSummed() != null) {
+      return section.rowCount < limits.getMinParentRows() ? 0
+          : Math.min(section.rowCount / 2, Math.clamp(section.rowCount / ROWS_PER_SAMPLE, MIN_SUMMED_SAMPLE_ROWS, MAX_SAMPLE_ROWS / 4));
+    }
+    RowLayout widestLayout = new RowLayout(amounts, (2 << amounts.size()) - 1);
+    return section.rowCount <= limits.getMaxTaskRows(widestLayout) / 2 ? section.rowCount
+        : Math.clamp(section.rowCount / (4 * ROWS_PER_SAMPLE), 64, MAX_SAMPLE_ROWS);
   }
 
   private void runRounds() throws IOException {

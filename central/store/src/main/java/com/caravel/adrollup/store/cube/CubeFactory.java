@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.store.file.DataFileWriter;
 import com.caravel.adrollup.store.file.ParallelTasks;
@@ -19,20 +20,17 @@ import java.util.List;
 public record CubeFactory(
     StoreDirectory directory,
     CubeLimits limits,
-    AdvertiserZones zones,
-    int threadCount,
+    AdvertiserZones zones, RememberedPlans plans, int threadCount,
     Runnable cancellationCheck) {
   public ParallelTasks createTasks() {
     return new ParallelTasks(directory.environment().loop(), threadCount, cancellationCheck);
   }
 
-  /** Returns a factory for the cubes of sealed days, which also runs furtherCheck between tasks. */
+  /** Returns a factory for the cube of a sealed day, which depends on its rows alone. It also runs furtherCheck between tasks. */
   public CubeFactory forSealedDay(Runnable furtherCheck) {
     return new CubeFactory(
         directory.withContentHashes(),
-        limits,
-        zones,
-        threadCount,
+        limits, zones, new RememberedPlans(), threadCount,
         () -> {
           cancellationCheck.run();
           furtherCheck.run();
@@ -42,14 +40,21 @@ public record CubeFactory(
   /**
    * Writes, syncs and opens the cube of segments, which share a UTC day and a dictionary. Blocks.
    */
-  public CubeFile buildCube(List<Segment> segments) throws IOException {
+  public CubeFile buildCube(List<Segment> segments) throws IOException { return buildCube(segments, List.of()); }
+
+  /**
+   * Works like the other overload, and may sum the cubes of inputs.
+   *
+   * @param inputs none, or rows whose every section has the same events as that of segments
+   */
+  public CubeFile buildCube(List<Segment> segments, List<CubeInput> inputs) throws IOException {
     try (DataFileWriter file = new DataFileWriter(directory, CubeFile.EXTENSION);
         SpillArena arena = new SpillArena(directory, limits.levelMemoryBytes());
         CubeBuilder builder =
-            new CubeBuilder(directory, limits, createTasks(), arena, file, segments)) {
+            new CubeBuilder(this, arena, file, segments, inputs)) {
       return CubeFile.open(
           directory,
-          file.finishFile(builder.writeBody(zones)),
+          file.finishFile(builder.writeBody(zones), DataFile.MAX_FORMAT_VERSION),
           segments.getFirst().getDictionary());
     } catch (UncheckedIOException e) {
       throw e.getCause();

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.model.event.Measure;
+import java.util.Objects;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
@@ -33,12 +35,14 @@ public final class CubeFile implements SummaryFile {
   public static final String EXTENSION = ".cube";
   static final int DIRECTORY_COLUMN_COUNT = 4;
 
-  /** The footer. The levels are listed by axis. */
-  record Metadata(
-      long dayStartMs,
-      boolean hasAllSections,
-      TableLocation directory,
-      List<List<TableLocation>> levels) {}
+  /**
+   * The footer. The levels are listed by axis.
+   *
+   * @param amounts those of the {@link TreeFile}; null before format version 6, which has the built-in ones
+   * @param plannedRowCount if the file sums other cubes, the mean row count of those that were built
+   *     from raw rows, and otherwise 0
+   */
+  record Metadata(long dayStartMs, boolean hasAllSections, TableLocation directory, List<List<TableLocation>> levels, @Nullable List<Measure> amounts, long plannedRowCount) {}
 
   /** Larger cubes are mostly base tables, of which queries read little. */
   private static final long MAX_HOT_BYTES = 64 << 20;
@@ -47,12 +51,14 @@ public final class CubeFile implements SummaryFile {
   private final Metadata metadata;
   private final StoreDictionary dictionary;
   private final Table directory;
+  private final TreeFile trees;
   private final Level[][] levels = new Level[DimensionGroup.COUNT][];
 
   private CubeFile(
       DataFile file, Metadata metadata, Dictionary stored, @Nullable Translation translation) {
     this.file = file;
     this.metadata = metadata;
+ trees = new TreeFile(file.getSource(), Objects.requireNonNullElse(metadata.amounts(), TreeFile.BUILT_IN_AMOUNTS));
     dictionary = translation == null ? stored : translation.getTarget();
     directory = Table.openDirectory(file.getSource(), metadata.directory());
     boolean isOrdered = translation == null ? stored.isOrdered() : translation.isOrdered();
@@ -141,6 +147,10 @@ public final class CubeFile implements SummaryFile {
   boolean hasAllSections() {
     return metadata.hasAllSections();
   }
+
+  TreeFile getTrees() { return trees; }
+
+  long getPlannedRowCount() { return metadata.plannedRowCount(); }
 
   StoreDictionary getDictionary() {
     return dictionary;

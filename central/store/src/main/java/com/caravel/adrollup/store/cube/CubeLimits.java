@@ -29,9 +29,9 @@ public record CubeLimits(int minSectionRows, long taskMemoryBytes, long levelMem
   }
 
   /** Returns the most rows of one table that a task holds. Its rollups may take as much again. */
-  int getMaxTaskRows() {
+  int getMaxTaskRows(RowLayout layout) {
     return Math.clamp(
-        Math.min(taskMemoryBytes / CubeRows.BYTES_PER_ROW * 2 / 3, 2 * getMinBaseRows()),
+        Math.min(taskMemoryBytes / CubeRows.getBytesPerRow(layout) * 2 / 3, 2 * getMinBaseRows()),
         256,
         1 << 23);
   }

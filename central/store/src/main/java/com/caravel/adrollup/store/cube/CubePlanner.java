@@ -114,7 +114,7 @@ public final class CubePlanner {
     List<CubeTable> tables = section.readTables(page, keyMask);
     List<List<CubeTable>> tablesByType = new ArrayList<>();
     int finestLevel = TimeCells.QUARTER_LEVEL;
-    for (int typeCode = 0; typeCode < EventType.BUILT_IN_COUNT; typeCode++) {
+    for (int typeCode = 0; typeCode < section.getTypeCodeLimit(); typeCode++) {
       if (needsType(section, typeCode)) {
         int typeLevel = -1;
         tablesByType.add(new ArrayList<>());
@@ -342,7 +342,7 @@ public final class CubePlanner {
       isNeeded |=
           measure == Measure.REVENUE_MICROS
               ? section.hasProperty(CubeSection.getRevenueBit(typeCode))
-              : measure == Measure.COST_MICROS || measure.getTypeCode() == typeCode;
+              : !measure.isCount() || measure.getTypeCode() == typeCode;
     }
     return isNeeded && section.hasProperty(CubeSection.getEventBit(typeCode));
   }

@@ -4,44 +4,70 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rows of a table on the heap. A row is two words of codes, each below 2^28, and its three
- * measures. Not thread-safe.
+ * Rows of a table on the heap. A row is two words of codes, each below 2^28, and the measures of its layout. Not thread-safe.
  */
 final class CubeRows {
-  /** A row, its slots, and its encoded form. */
-  static final int BYTES_PER_ROW = 72;
+  
 
   static final int MAX_CODE_COUNT = 1 << 28;
-  private static final int STRIDE = 2 + IndexPage.MEASURE_COUNT;
-  private static final int[] WORDS = {0, 0, 1, 1, 0};
+  private static final int KEY_WORD_COUNT = 2;
+
+  /** Up to this many slots stay in a core's cache, with their rows. */
+  private static final int MAX_CACHED_SLOT_COUNT = 1 << 14;
+
+  /** Half of the range of a sum, which leaves room for the rounding of {@link #magnitudeBound}. */
+  private static final double MAX_UNCHECKED_MAGNITUDE = 0x1p62;
+
+  private static final int MIN_STRIDE = KEY_WORD_COUNT + 2;
+private static final int[] WORDS = {0, 0, 1, 1, 0};
   private static final int[] SHIFTS = {28, 0, 28, 0, 56};
 
-  private long[] words;
+  private final RowLayout layout;
+ private final int[] measures;
+ private final int stride;
+private long[] words;
   private int size;
 
-  /** The hash table of {@link #sumRows}. A slot is a row number plus 1, or 0. */
+  /** The hash table of {@link #sumRows}. A slot is a row's offset plus 1, or 0. */
   private int[] slots = new int[0];
 
-  private int[] batchSlots = new int[0];
+  /** Bounds the magnitude of any sum of the rows that {@link #sumRows} has added. */
+  private double magnitudeBound;
+
+  private long[] firstWords = new long[0];
+  private long[] secondWords = new long[0];
+
+  /** For each row of a batch, its first slot, and later the offset of its sums. */
+  private int[] targets = new int[0];
 
   /** Keeps the loads that fetch a batch's cache lines from being optimized away. */
   @SuppressWarnings("unused")
   private long prefetchedBits;
 
-  CubeRows(long expectedRowCount) {
-    words = new long[Math.toIntExact(STRIDE * (expectedRowCount + 1))];
+  CubeRows(long expectedRowCount, RowLayout layout) {
+    this.layout = layout;
+    measures = layout.listMeasures();
+    stride = KEY_WORD_COUNT + measures.length;
+    words = new long[Math.toIntExact(stride * (expectedRowCount + 1))];
   }
+
+  RowLayout getLayout() { return layout; }
+
+  /** Returns the heap of a row, its slots, and its encoded form. */
+  static int getBytesPerRow(RowLayout layout) { return 42 + 10 * Integer.bitCount(layout.measureMask()); }
 
   int size() {
     return size;
   }
 
   int getCode(int row, int axis) {
-    return (int) (words[row * STRIDE + WORDS[axis]] >>> SHIFTS[axis]) & (MAX_CODE_COUNT - 1);
+    return (int) (words[row * stride + WORDS[axis]] >>> SHIFTS[axis]) & (MAX_CODE_COUNT - 1);
   }
 
   void clear() {
-    size = 0;
+ Arrays.fill(words, 0, size * stride, 0);
+ size = 0;
+ magnitudeBound = 0;
     slots = new int[0];
   }
 
@@ -50,9 +76,24 @@ final class CubeRows {
     slots = new int[0];
   }
 
-  void appendRow(CodeBatch batch, int row) {
-    ensureCapacity(size + 1);
-    writeRow(packFirstWord(batch, row), packSecondWord(batch, row), batch, row);
+  /** Appends the rows of batch at the first count of positions. */
+  void appendRows(CodeBatch batch, int[] positions, int count) {
+    if (count == 0) { return; }
+ensureCapacity(size + count);
+    packKeys(batch);
+    long[] rows = words;
+    for (int index = 0, offset = size * stride; index < count; index++, offset += stride) {
+      rows[offset] = firstWords[positions[index]];
+      rows[offset + 1] = secondWords[positions[index]];
+    }
+    for (int measure = 0; measure < measures.length; measure++) {
+      long[] values = batch.measures[measures[measure]];
+      int offset = size * stride + KEY_WORD_COUNT + measure;
+      for (int index = 0; index < count; index++, offset += stride) {
+        rows[offset] = values[positions[index]];
+      }
+    }
+    size += count;
   }
 
   /** Returns up to count evenly spread rows. */
@@ -60,14 +101,14 @@ final class CubeRows {
     if (count >= size) {
       return this;
     }
-    CubeRows selected = new CubeRows(count);
+    CubeRows selected = new CubeRows(count, layout);
     for (; selected.size < count; selected.size++) {
       System.arraycopy(
           words,
-          (int) ((long) selected.size * size / count) * STRIDE,
+          (int) ((long) selected.size * size / count) * stride,
           selected.words,
-          selected.size * STRIDE,
-          STRIDE);
+          selected.size * stride,
+          stride);
     }
     return selected;
   }
@@ -78,21 +119,20 @@ final class CubeRows {
     if (slots.length < 2 * (size + batch.size)) {
       rehashRows();
     }
-    int mask = slots.length - 1;
-    findSlots(batch, mask);
+    packKeys(batch);
+    findFirstSlots(batch.size);
+    if (boundMagnitudes(batch)) {
+      findRows(0, batch.size);
+      addMeasures(batch, 0, batch.size);
+      return;
+    }
     for (int row = 0; row < batch.size; row++) {
-      long first = packFirstWord(batch, row);
-      long second = packSecondWord(batch, row);
-      int slot = batchSlots[row];
-      int offset = (slots[slot] - 1) * STRIDE;
-      while (offset >= 0 && ((words[offset] ^ first) | (words[offset + 1] ^ second)) != 0) {
-        slot = (slot + 1) & mask;
-        offset = (slots[slot] - 1) * STRIDE;
+      int firstSlot = targets[row];
+      findRows(row, row + 1);
+      if (overflowsSum(batch, row)) {
+        targets[row] = addRow(findSlot(firstSlot, firstWords[row], secondWords[row]), row);
       }
-      if (offset < 0 || !tryAddMeasures(offset + 2, batch, row)) {
-        writeRow(first, second, batch, row);
-        slots[slot] = size;
-      }
+      addMeasures(batch, row, row + 1);
     }
   }
 
@@ -102,17 +142,15 @@ final class CubeRows {
     for (int axis = 0; axis < Cuboid.AXIS_COUNT; axis++) {
       int[] target = batch.codes[axis];
       int shift = SHIFTS[axis];
-      for (int row = 0, offset = start * STRIDE + WORDS[axis];
+      for (int row = 0, offset = start * stride + WORDS[axis];
           row < end - start;
-          row++, offset += STRIDE) {
+          row++, offset += stride) {
         target[row] = (int) (words[offset] >>> shift) & (MAX_CODE_COUNT - 1);
       }
     }
-    for (int measure = 0; measure < IndexPage.MEASURE_COUNT; measure++) {
-      long[] target = batch.measures[measure];
-      for (int row = 0, offset = start * STRIDE + 2 + measure;
+    for (int measure = 0; measure < measures.length; measure++) { long[] target = batch.measures[measures[measure]]; for (int row = 0, offset = start * stride + KEY_WORD_COUNT + measure;
           row < end - start;
-          row++, offset += STRIDE) {
+          row++, offset += stride) {
         target[row] = words[offset];
       }
     }
@@ -159,85 +197,130 @@ final class CubeRows {
     int word = WORDS[split.axis()];
     long mask = (MAX_CODE_COUNT - 1L) << SHIFTS[split.axis()];
     long pivot = (long) split.pivot() << SHIFTS[split.axis()];
-    int middle = start * STRIDE;
+    int middle = start * stride;
     // Always swapping avoids a branch that could not be predicted.
-    for (int offset = middle; offset < end * STRIDE; offset += STRIDE) {
-      int advance = (int) (((rows[offset + word] & mask) - pivot) >> (Long.SIZE - 1)) & STRIDE;
-      for (int index = 0; index < STRIDE; index++) {
-        long value = rows[offset + index];
-        rows[offset + index] = rows[middle + index];
-        rows[middle + index] = value;
-      }
+    for (int offset = middle; offset < end * stride; offset += stride) {
+      int advance = (int) (((rows[offset + word] & mask) - pivot) >> (Long.SIZE - 1)) & stride;
+      // Every row has four words, and most have no more.
+      for (int index = 0; index < MIN_STRIDE; index++) { swapWords(rows, offset + index, middle + index); }
+      for (int index = MIN_STRIDE; index < stride; index++) { swapWords(rows, offset + index, middle + index); }
       middle += advance;
     }
-    return middle / STRIDE;
+    return middle / stride;
   }
 
-  private void findSlots(CodeBatch batch, int mask) {
-    if (batchSlots.length < batch.size) {
-      batchSlots = new int[batch.types.length];
-    }
-    for (int row = 0; row < batch.size; row++) {
-      batchSlots[row] = hashCodes(packFirstWord(batch, row), packSecondWord(batch, row)) & mask;
-    }
-    // Without branches, the cache misses of this loop overlap.
-    long bits = 0;
-    for (int row = 0; row < batch.size; row++) {
-      bits ^= words[Math.max(0, slots[batchSlots[row]] * STRIDE - STRIDE)];
-    }
-    prefetchedBits = bits;
+  private static void swapWords(long[] words, int first, int second) {
+    long value = words[first];
+    words[first] = words[second];
+    words[second] = value;
   }
 
-  private boolean tryAddMeasures(int offset, CodeBatch batch, int row) {
-    long cost = batch.measures[CodeBatch.COST][row];
-    long revenue = batch.measures[CodeBatch.REVENUE][row];
-    long costSum = words[offset + CodeBatch.COST] + cost;
-    long revenueSum = words[offset + CodeBatch.REVENUE] + revenue;
-    if ((((costSum ^ cost) & (costSum ^ (costSum - cost)))
-            | ((revenueSum ^ revenue) & (revenueSum ^ (revenueSum - revenue))))
-        < 0) {
-      return false;
+  private void packKeys(CodeBatch batch) {
+    if (targets.length < batch.size) {
+      targets = new int[batch.types.length];
+      firstWords = new long[targets.length];
+      secondWords = new long[targets.length];
     }
-    words[offset + CodeBatch.COUNT] += batch.measures[CodeBatch.COUNT][row];
-    words[offset + CodeBatch.COST] = costSum;
-    words[offset + CodeBatch.REVENUE] = revenueSum;
-    return true;
+    int[][] codes = batch.codes;
+    packCodes(codes[0], codes[1], batch.size, firstWords);
+    packCodes(codes[2], codes[3], batch.size, secondWords);
+    long[] keys = firstWords;
+    int[] cells = codes[Cuboid.TIME_AXIS];
+    for (int row = 0, count = batch.size; row < count; row++) { keys[row] |= (long) cells[row] << 56; }
   }
 
-  private void writeRow(long first, long second, CodeBatch batch, int row) {
-    int offset = size++ * STRIDE;
-    words[offset] = first;
-    words[offset + 1] = second;
-    for (int measure = 0; measure < IndexPage.MEASURE_COUNT; measure++) {
-      words[offset + 2 + measure] = batch.measures[measure][row];
+  private static void packCodes(int[] highCodes, int[] lowCodes, int count, long[] target) {
+    for (int row = 0; row < count; row++) { target[row] = ((long) highCodes[row] << 28) | lowCodes[row]; }
+  }
+
+  private void findFirstSlots(int count) {
+    long[] first = firstWords;
+    long[] second = secondWords;
+    int[] firstSlots = targets;
+    int mask = slots.length - 1;
+    for (int row = 0; row < count; row++) { firstSlots[row] = hashCodes(first[row], second[row]) & mask; }
+    if (slots.length > MAX_CACHED_SLOT_COUNT) {
+      // Without branches, the cache misses of this loop overlap.
+      long bits = 0;
+      for (int row = 0; row < count; row++) { bits ^= words[Math.max(0, slots[firstSlots[row]] - 1)]; }
+      prefetchedBits = bits;
+    }
+  }
+
+  /** Adds batch to {@link #magnitudeBound}, and returns whether no sum can overflow. */
+  private boolean boundMagnitudes(CodeBatch batch) {
+    long bits = 1;
+    int count = batch.size;
+    for (int measure : measures) {
+      long[] values = batch.measures[measure];
+      for (int row = 0; row < count; row++) { bits |= values[row] ^ (values[row] >> (Long.SIZE - 1)); }
+    }
+    magnitudeBound += ((double) bits + 1) * count;
+    return magnitudeBound < MAX_UNCHECKED_MAGNITUDE;
+  }
+
+  /** Replaces the first slots in targets[start, end) by offsets. New keys get rows of zeros. */
+  private void findRows(int start, int end) {
+    for (int row = start; row < end; row++) {
+      int slot = findSlot(targets[row], firstWords[row], secondWords[row]);
+      int value = slots[slot];
+      targets[row] = value == 0 ? addRow(slot, row) : value - 1;
+    }
+  }
+
+  /** Returns the first slot from firstSlot on that is empty or has the key. */
+  private int findSlot(int firstSlot, long first, long second) {
+    int slot = firstSlot;
+    for (int value = slots[slot]; value != 0 && ((words[value - 1] ^ first) | (words[value] ^ second)) != 0; value = slots[slot]) {
+      slot = (slot + 1) & (slots.length - 1);
+    }
+    return slot;
+  }
+
+  /** Appends a row with the key of batchRow, puts it in slot, and returns its offset. */
+  private int addRow(int slot, int batchRow) {
+    int offset = size++ * stride;
+    words[offset] = firstWords[batchRow];
+    words[offset + 1] = secondWords[batchRow];
+    slots[slot] = offset + 1;
+    return offset;
+  }
+
+  private boolean overflowsSum(CodeBatch batch, int row) {
+    long signBits = 0;
+    for (int measure = 0; measure < measures.length; measure++) {
+      long oldSum = words[targets[row] + KEY_WORD_COUNT + measure];
+      long value = batch.measures[measures[measure]][row];
+      signBits |= ((oldSum + value) ^ oldSum) & ((oldSum + value) ^ value);
+    }
+    return signBits < 0;
+  }
+
+  private void addMeasures(CodeBatch batch, int start, int end) {
+    long[] rows = words;
+    int[] offsets = targets;
+    for (int measure = 0; measure < measures.length; measure++) {
+      long[] values = batch.measures[measures[measure]];
+      int word = KEY_WORD_COUNT + measure;
+      for (int row = start; row < end; row++) { rows[offsets[row] + word] += values[row]; }
     }
   }
 
   private void ensureCapacity(int rowCount) {
-    if (rowCount > words.length / STRIDE) {
-      words = Arrays.copyOf(words, Math.multiplyExact(STRIDE, rowCount + rowCount / 4));
+    if (rowCount > words.length / stride) {
+      words = Arrays.copyOf(words, Math.multiplyExact(stride, rowCount + rowCount / 4));
     }
   }
 
   private void rehashRows() {
-    slots = new int[4 * Integer.highestOneBit(words.length / STRIDE)];
+    slots = new int[4 * Integer.highestOneBit(words.length / stride)];
     for (int row = 0; row < size; row++) {
-      int slot = hashCodes(words[row * STRIDE], words[row * STRIDE + 1]);
+      int slot = hashCodes(words[row * stride], words[row * stride + 1]);
       while (slots[slot & (slots.length - 1)] != 0) {
         slot++;
       }
-      slots[slot & (slots.length - 1)] = row + 1;
+      slots[slot & (slots.length - 1)] = row * stride + 1;
     }
-  }
-
-  private static long packFirstWord(CodeBatch batch, int row) {
-    return ((long) batch.codes[0][row] << 28)
-        | batch.codes[1][row]
-        | ((long) batch.codes[Cuboid.TIME_AXIS][row] << 56);
-  }
-
-  private static long packSecondWord(CodeBatch batch, int row) {
-    return ((long) batch.codes[2][row] << 28) | batch.codes[3][row];
   }
 
   private static int hashCodes(long first, long second) {

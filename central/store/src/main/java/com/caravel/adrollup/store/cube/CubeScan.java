@@ -22,7 +22,7 @@ final class CubeScan implements Scan {
   private static final int BYTES_PER_ROW = 7;
 
   private final CubeTable table;
-  private final ByteSource source;
+  private final TreeFile file;
   private final Adjustment adjustment;
   private final List<Stripe> stripes;
   private final int[] startRows;
@@ -36,7 +36,7 @@ final class CubeScan implements Scan {
     this.table = table;
     this.adjustment = adjustment;
     this.stripes = stripes;
-    source = table.section().file().getFile().getSource();
+    file = table.section().file().getTrees();
     startRows = new int[stripes.size() + 1];
     int low = maxCell;
     int high = minCell;
@@ -66,7 +66,7 @@ final class CubeScan implements Scan {
       int maxCell) {
     List<Stripe> stripes = new ArrayList<>();
     page.selectEntry(table.entry());
-    Stripe.collectStripes(table.section().file().getFile().getSource(), page, region, stripes);
+    Stripe.collectStripes(table.section().file().getTrees(), page, region, stripes);
 
     List<Scan> scans = new ArrayList<>(1);
     int maxStripeCount = Integer.MAX_VALUE / 2 / Stripe.MAX_ROW_COUNT;
@@ -82,8 +82,7 @@ final class CubeScan implements Scan {
     return scans;
   }
 
-  ByteSource getSource() {
-    return source;
+  TreeFile getFile() { return file;
   }
 
   Stripe getStripe(int index) {
@@ -180,9 +179,9 @@ final class CubeScan implements Scan {
   public void announceRead(ReadBuffers buffers, int startRow, int endRow) {
     for (int index = findStripe(startRow); startRows[index] < endRow; index++) {
       Stripe stripe = stripes.get(index);
-      source.prefetchBytes(
+      file.bytes().prefetchBytes(
           stripe.pageOffset(),
-          stripe.pageOffset() + IndexPage.getByteCount(stripe.leafCount()),
+          stripe.pageOffset() + file.getPageBytes(stripe.leafCount()),
           CacheSampler.CUBES);
     }
   }
@@ -306,16 +305,14 @@ final class CubeScan implements Scan {
       int @Nullable [] positions,
       int rowCount,
       long[] target) {
-    int countedType = measure.getTypeCode();
-    if (countedType >= 0 && countedType != table.typeCode()) {
+    int column =
+        measure.isCount() ? (measure.getTypeCode() == table.typeCode() ? CodeBatch.COUNT : -1) : file.findAmount(measure);
+    if (column < 0) {
       Arrays.fill(target, 0, rowCount, 0);
       return 0;
     }
     LeafReader leaf = LeafReader.of(buffers);
-    int column =
-        countedType >= 0
-            ? CodeBatch.COUNT
-            : measure == Measure.COST_MICROS ? CodeBatch.COST : CodeBatch.REVENUE;
+    
     return leaf.readMeasure(column, leaf.seekRow(this, startRow), positions, rowCount, target);
   }
 
@@ -337,7 +334,7 @@ final class CubeScan implements Scan {
       // Testing a leaf's bounds costs as much as reading a hundredth of its rows.
       sampledReadCount +=
           Math.min(
-              stripe.rowCount(), stripe.countReadRows(source, page) + stripe.rowCount() / 128 + 1);
+              stripe.rowCount(), stripe.countReadRows(file, page) + stripe.rowCount() / 128 + 1);
     }
     return (int) (getRowCount() * sampledReadCount / sampledRowCount);
   }

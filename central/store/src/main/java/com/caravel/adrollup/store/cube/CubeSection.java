@@ -34,13 +34,18 @@ public record CubeSection(
     return (int) properties & (NEGATIVE_AMOUNT_BIT - 1);
   }
 
+  /** Returns a number that exceeds the code of every type with events. */
+  int getTypeCodeLimit() {
+    return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(properties >>> Byte.SIZE), 2);
+  }
+
   boolean hasProperty(long bit) {
     return (properties & bit) != 0;
   }
 
   /** Loads the section's page into page, and returns the tables that have requiredMask. */
   List<CubeTable> readTables(IndexPage page, int requiredMask) {
-    page.load(file.getFile().getSource(), pageOffset, tableCount);
+    page.load(file.getTrees(), pageOffset, tableCount);
     List<CubeTable> tables = new ArrayList<>();
     for (int entry = 0; entry < tableCount; entry++) {
       CubeTable table = CubeTable.read(this, page, entry);

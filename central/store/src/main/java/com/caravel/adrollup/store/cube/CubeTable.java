@@ -1,5 +1,7 @@
 package com.caravel.adrollup.store.cube;
 
+import java.util.ArrayList;
+import java.util.List;
 /**
  * The sums of a section's events of one type, by the levels of cuboid. Several rows may have the
  * same codes.
@@ -22,6 +24,15 @@ record CubeTable(CubeSection section, int entry, int typeCode, Cuboid cuboid, lo
 
   static int createTag(int typeCode, Cuboid cuboid) {
     return (cuboid.getId() << TYPE_BITS) | typeCode;
+  }
+
+  List<Stripe> listStripes() {
+    IndexPage page = new IndexPage();
+    page.load(section.file().getTrees(), section.pageOffset(), section.tableCount());
+    page.selectEntry(entry);
+    List<Stripe> stripes = new ArrayList<>();
+    Stripe.collectStripes(page.getFile(), page, Region.Constant.ALL, stripes);
+    return stripes;
   }
 
   Level getLevel(int axis) {

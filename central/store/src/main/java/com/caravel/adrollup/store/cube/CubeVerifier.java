@@ -1,5 +1,7 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.model.event.Measure;
+import java.util.BitSet;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.ReadBuffers;
@@ -54,10 +56,7 @@ public record CubeVerifier(CubeFile cube) {
             IntStream.range(start, Math.min(codes.getCodeCount(), start + CODES_PER_BATCH))
                 .toArray();
         codes.convertToTuples(tuples, tuples.length);
-        for (int index = 1; index < tuples.length; index++) {
-          checkCondition(
-              compareTuples(dimensions, tuples[index - 1], tuples[index]) < 0, "order of codes");
-        }
+        verifyOrder(dimensions, tuples);
       }
     }
   }
@@ -78,37 +77,34 @@ public record CubeVerifier(CubeFile cube) {
     }
   }
 
-  private static long computeProperties(List<Scan> rawScans) {
-    long[] properties = {0};
+  private long computeProperties(List<Scan> rawScans) {
+    long properties = 0;
     ReadBuffers buffers = new ReadBuffers();
+    int[] types = new int[Math.min(Scan.MAX_BATCH_ROW_COUNT, rawScans.stream().mapToInt(Scan::getRowCount).max().orElse(0))];
+    long[] values = new long[types.length];
     for (Scan scan : rawScans) {
-      CodeBatch batch = new CodeBatch(scan.getRowCount());
-      batch.readScan(
-          (TableScan) scan,
-          buffers,
-          0,
-          scan.getRowCount(),
-          () -> {
-            long bits = 0;
-            for (int row = 0; row < batch.size; row++) {
-              long revenue = batch.measures[CodeBatch.REVENUE][row];
-              bits |= CubeSection.getEventBit(batch.types[row]);
-              bits |= revenue == 0 ? 0 : CubeSection.getRevenueBit(batch.types[row]);
-              bits |=
-                  (revenue | batch.measures[CodeBatch.COST][row]) < 0
-                      ? CubeSection.NEGATIVE_AMOUNT_BIT
-                      : 0;
-            }
-            properties[0] |= bits;
-          });
+      for (int start = 0, count; start < scan.getRowCount(); start += count) {
+        count = Math.min(scan.countBatchRows(buffers, start), scan.getRowCount() - start);
+        scan.readTypeCodes(buffers, start, count, types);
+        scan.readMeasure(buffers, Measure.REVENUE_MICROS, start, count, values);
+        for (int row = 0; row < count; row++) {
+          properties |= CubeSection.getEventBit(types[row]) | (values[row] == 0 ? 0 : CubeSection.getRevenueBit(types[row]));
+        }
+        long signBits = 0;
+        for (Measure amount : cube.getTrees().amounts()) {
+          scan.readMeasure(buffers, amount, start, count, values);
+          for (int row = 0; row < count; row++) { signBits |= values[row]; }
+        }
+        properties |= signBits < 0 ? CubeSection.NEGATIVE_AMOUNT_BIT : 0;
+      }
     }
-    return properties[0];
+    return properties;
   }
 
   /** Checks the subtree of the selected entry of parent. */
   private void verifyNode(IndexPage parent) {
     IndexPage page = new IndexPage();
-    page.load(cube.getFile().getSource(), parent.getChildOffset(), parent.getChildEntryCount());
+    page.load(cube.getTrees(), parent.getChildOffset(), parent.getChildEntryCount());
     PackedColumn column = new PackedColumn();
     int[] codes = new int[(int) Math.min(parent.getRowCount(), PackedColumn.MAX_VALUE_COUNT)];
     long rowCount = 0;
@@ -120,12 +116,8 @@ public record CubeVerifier(CubeFile cube) {
             page.getLow(axis) >= parent.getLow(axis) && page.getHigh(axis) <= parent.getHigh(axis),
             "node bound");
       }
-      for (int index = Cuboid.AXIS_COUNT;
-          index < Cuboid.AXIS_COUNT + IndexPage.MEASURE_COUNT;
-          index++) {
-        checkCondition(
-            parent.getWidth(index) > 0 || (page.getWidth(index) == 0 && page.getBase(index) == 0),
-            "zero flag");
+      for (int measure = 0; measure < cube.getTrees().getMeasureCount(); measure++) {
+        checkCondition(!parent.isZero(measure) || page.isZero(measure), "zero flag");
       }
       if (page.getHeight() > 0) {
         verifyNode(page);
@@ -139,7 +131,7 @@ public record CubeVerifier(CubeFile cube) {
   private void verifyLeaf(IndexPage leaf, PackedColumn column, int[] codes) {
     int rowCount = (int) leaf.getRowCount();
     for (int axis = 0; axis < Cuboid.AXIS_COUNT; axis++) {
-      leaf.loadColumn(cube.getFile().getSource(), axis, column);
+      leaf.loadColumn(axis, column);
       column.readInts(0, rowCount, codes);
       int maxCode = 0;
       for (int row = 0; row < rowCount; row++) {
@@ -149,20 +141,32 @@ public record CubeVerifier(CubeFile cube) {
     }
   }
 
-  private int compareTuples(List<Dimension> dimensions, int firstTuple, int secondTuple) {
+  /** Checks that tuples ascend strictly by dimensions. */
+  private void verifyOrder(List<Dimension> dimensions, int[] tuples) {
     StoreDictionary dictionary = cube.getDictionary();
+    BitSet undecided = new BitSet();
+    undecided.set(1, Math.max(1, tuples.length));
+    int[] codes = new int[tuples.length];
     for (Dimension dimension : dimensions) {
-      int first = dictionary.getValueCode(dimension, firstTuple);
-      int second = dictionary.getValueCode(dimension, secondTuple);
-      if (first != second) {
-        return dimension.isNumeric()
-            ? Long.compare(
-                dictionary.getLong(dimension, first), dictionary.getLong(dimension, second))
-            : Arrays.compareUnsigned(
-                dictionary.getUtf8(dimension, first), dictionary.getUtf8(dimension, second));
+      dictionary.projectCodes(dimension, tuples, tuples.length, codes);
+      int textCode = -1;
+      byte[] text = {};
+      for (int index = undecided.nextSetBit(0); index >= 0; index = undecided.nextSetBit(index + 1)) {
+        if (codes[index - 1] == codes[index]) { continue; }
+        undecided.clear(index);
+        int order;
+        if (dimension.isNumeric()) {
+          order = Long.compare(dictionary.getLong(dimension, codes[index - 1]), dictionary.getLong(dimension, codes[index]));
+        } else {
+          byte[] previousText = textCode == codes[index - 1] ? text : dictionary.getUtf8(dimension, codes[index - 1]);
+          textCode = codes[index];
+          text = dictionary.getUtf8(dimension, textCode);
+          order = Arrays.compareUnsigned(previousText, text);
+        }
+        checkCondition(order < 0, "order of codes");
       }
     }
-    return 0;
+    checkCondition(undecided.isEmpty(), "order of codes");
   }
 
   private void checkCondition(boolean condition, String structure) {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.column.CacheSampler;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One thread's position in a {@link CubeScan}, with the columns that it has verified there. */
 final class LeafReader {
-  private static final int COLUMN_COUNT = Cuboid.AXIS_COUNT + IndexPage.MEASURE_COUNT;
+  private static final int COLUMN_COUNT = Cuboid.AXIS_COUNT + 1 + Measure.MAX_AMOUNT_COUNT;
 
   private final IndexPage page = new IndexPage();
   private final PackedColumn[] columns = new PackedColumn[COLUMN_COUNT];
@@ -124,8 +125,7 @@ final class LeafReader {
 
   /** Returns whether a measure is 0 in all rows of this leaf. */
   boolean isZero(int measure) {
-    return page.getWidth(Cuboid.AXIS_COUNT + measure) == 0
-        && page.getBase(Cuboid.AXIS_COUNT + measure) == 0;
+    return page.isZero(measure);
   }
 
   /**
@@ -166,7 +166,7 @@ final class LeafReader {
 
   private PackedColumn loadColumn(int column) {
     if ((loadedColumnMask & (1 << column)) == 0) {
-      page.loadColumn(Objects.requireNonNull(scan).getSource(), column, columns[column]);
+      page.loadColumn(column, columns[column]);
       loadedColumnMask |= 1 << column;
     }
     return columns[column];
@@ -178,7 +178,7 @@ final class LeafReader {
     int stripeIndex = newScan.findStripe(row);
     Stripe stripe = newScan.getStripe(stripeIndex);
     leafCount = stripe.leafCount();
-    page.load(newScan.getSource(), stripe.pageOffset(), leafCount);
+    page.load(newScan.getFile(), stripe.pageOffset(), leafCount);
     if (leafRegions.length < leafCount) {
       leafRegions = new Region[2 * leafCount];
       leafBounds = new int[2 * leafCount + 1];
@@ -203,7 +203,7 @@ final class LeafReader {
 
       return;
     }
-    ByteSource source = Objects.requireNonNull(scan).getSource();
+    ByteSource source = page.getFile().bytes();
     int firstLeaf = leaf;
     long runOffset = -1;
     for (; leaf < leafCount; leaf++) {

@@ -42,7 +42,7 @@ final class Level {
     this.isAscending = isAscending;
     int count = table.getRowCount();
     tuples =
-        new CachedCopy<>((long) Integer.BYTES * count, count / CODES_PER_READ, this::loadTuples);
+        new CachedCopy<>((long) Integer.BYTES * count, count / CODES_PER_READ, () -> readTuples(0, count));
     slots = new CachedCopy<>((long) Integer.BYTES * countSlots(count), 0, this::loadSlots);
   }
 
@@ -125,16 +125,15 @@ final class Level {
     }
   }
 
-  private int[] loadTuples() {
-    int[] loaded = new int[getCodeCount()];
+  /** Returns the tuples of the codes [startCode, endCode), without caching them. */
+  int[] readTuples(int startCode, int endCode) {
+    int[] loaded = new int[endCode - startCode];
     BlockCache cache = new BlockCache();
     long[] values = new long[Math.min(loaded.length, Table.BLOCK_ROW_COUNT)];
     for (int start = 0; start < loaded.length; start += values.length) {
       int count = Math.min(values.length, loaded.length - start);
-      table.readLongs(cache, Table.KEY_COLUMN, start, count, values);
-      for (int index = 0; index < count; index++) {
-        loaded[start + index] = (int) values[index];
-      }
+      table.readLongs(cache, Table.KEY_COLUMN, startCode + start, count, values);
+      for (int index = 0; index < count; index++) { loaded[start + index] = (int) values[index]; }
     }
     translateTuples(loaded, loaded.length);
     return loaded;

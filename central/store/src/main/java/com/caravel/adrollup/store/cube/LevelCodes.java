@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.cube;
 
+import java.util.function.BiFunction;
 import com.caravel.adrollup.model.DigitSorter;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
@@ -28,7 +29,7 @@ final class LevelCodes {
   /** An array by tuple code may have this many elements for each used tuple. */
   private static final int MAX_CODES_PER_USED_TUPLE = 8;
 
-  private static final int BATCH_SIZE = 1 << 12;
+  static final int BATCH_SIZE = 1 << 12;
 
   private final SpillArena arena;
   private final IntArray[] tuplesByLevel;
@@ -45,6 +46,10 @@ final class LevelCodes {
   private final IntArray ranksByTuple;
 
   private final Map<Integer, IntArray> translations = new ConcurrentHashMap<>();
+
+  private final Map<ForeignLevel, IntArray> foreignTranslations = new ConcurrentHashMap<>();
+
+  private record ForeignLevel(Level source, int toLevel) {}
 
   /** Numbers usedTuples, which belong to the group of axis. Valid until arena is closed. */
   LevelCodes(Dictionary dictionary, int axis, CodeSet usedTuples, SpillArena arena)
@@ -123,19 +128,24 @@ final class LevelCodes {
     return fromLevel == codesByRank.length - 1
         ? codesByRank[toLevel]
         : translations.computeIfAbsent(
-            fromLevel * codesByRank.length + toLevel, _ -> createTranslation(fromLevel, toLevel));
+            fromLevel * codesByRank.length + toLevel, _ -> createTranslation(getCodeCount(fromLevel), tuplesByLevel[fromLevel]::copyRange, toLevel));
   }
 
-  private IntArray createTranslation(int fromLevel, int toLevel) {
+  /** Works like the other overload, from a level of another file whose tuples are all used. */
+  IntArray getTranslation(Level source, int toLevel) {
+    return foreignTranslations.computeIfAbsent(new ForeignLevel(source, toLevel), _ -> createTranslation(source.getCodeCount(), source::readTuples, toLevel));
+  }
+
+  /** Returns the code on toLevel of each of the tuples, whose ranges rangeReader returns. */
+  private IntArray createTranslation(int tupleCount, BiFunction<Integer, Integer, int[]> rangeReader, int toLevel) {
     try {
-      IntArray translation = arena.allocateArray(tuplesByLevel[fromLevel].getLength());
-      transformBatches(
-          tuplesByLevel[fromLevel],
-          translation,
-          codes -> {
-            convertToRanks(codes, codes.length);
-            codesByRank[toLevel].translateCodes(codes, codes.length);
-          });
+      IntArray translation = arena.allocateArray(tupleCount);
+      for (int start = 0; start < tupleCount; start += BATCH_SIZE) {
+        int[] codes = rangeReader.apply(start, Math.min(tupleCount, start + BATCH_SIZE));
+        convertToRanks(codes, codes.length);
+        codesByRank[toLevel].translateCodes(codes, codes.length);
+        translation.setRange(start, codes);
+      }
       return translation;
     } catch (IOException e) {
       throw new UncheckedIOException(e);

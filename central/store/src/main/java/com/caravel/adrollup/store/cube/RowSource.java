@@ -1,5 +1,7 @@
 package com.caravel.adrollup.store.cube;
 
+import java.util.ArrayList;
+import java.util.function.Predicate;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
@@ -14,19 +16,13 @@ import java.util.stream.IntStream;
 
 /** The rows from which a table is computed. Thread-safe. */
 sealed interface RowSource {
-  Cuboid cuboid();
-
   long countRows();
 
   /** Passes the rows in box to consumer, with the codes of target, which box also has. */
   void readRows(Cuboid target, Box box, Translations translations, Consumer<CodeBatch> consumer);
 
   /** The raw rows of one event type. */
-  record Events(List<TableScan> scans, int typeCode, long countRows) implements RowSource {
-    @Override
-    public Cuboid cuboid() {
-      return Cuboid.BASE;
-    }
+  record Events(List<TableScan> scans, int typeCode, RowLayout layout, long countRows) implements RowSource {
 
     @Override
     public void readRows(
@@ -44,7 +40,7 @@ sealed interface RowSource {
       BoxSelector selector = new BoxSelector(translations, Cuboid.BASE, target, box);
       ReadBuffers buffers = new ReadBuffers();
       CodeBatch batch =
-          new CodeBatch(scans.stream().mapToInt(Scan::getRowCount).max().orElseThrow());
+          layout.createBatch(scans.stream().mapToInt(Scan::getRowCount).max().orElseThrow());
       for (TableScan scan : scans) {
         if (scan.getMinTimeMs() < toMs && scan.getMaxTimeMs() >= fromMs) {
           TableScan slice = scan.sliceRows(buffers, fromMs, toMs);
@@ -73,7 +69,7 @@ sealed interface RowSource {
     public void readRows(
         Cuboid target, Box box, Translations translations, Consumer<CodeBatch> consumer) {
       BoxSelector selector = new BoxSelector(translations, cuboid, target, box);
-      CodeBatch batch = new CodeBatch(rows.size());
+      CodeBatch batch = rows.getLayout().createBatch(rows.size());
       for (int start = 0; start < rows.size(); start += Scan.MAX_BATCH_ROW_COUNT) {
         rows.readRows(start, Math.min(rows.size(), start + Scan.MAX_BATCH_ROW_COUNT), batch);
         selector.selectRows(batch);
@@ -82,66 +78,41 @@ sealed interface RowSource {
     }
   }
 
-  /** A table in the part of the file that has been written. */
-  record StoredRows(Cuboid cuboid, ByteSource file, List<TreeNode> stripes) implements RowSource {
+  /** A table that has been written. The translations of a read must be from the codes of file. */
+  record StoredRows(Cuboid cuboid, TreeFile file, List<Stripe> stripes, RowLayout layout) implements RowSource {
     @Override
-    public long countRows() {
-      return stripes.stream().mapToLong(stripe -> stripe.rowCount).sum();
-    }
+    public long countRows() { return stripes.stream().mapToLong(Stripe::rowCount).sum(); }
 
     @Override
-    public void readRows(
-        Cuboid target, Box box, Translations translations, Consumer<CodeBatch> consumer) {
+    public void readRows(Cuboid target, Box box, Translations translations, Consumer<CodeBatch> consumer) {
       BoxSelector selector = new BoxSelector(translations, cuboid, target, box);
-      int[] lows = new int[Cuboid.AXIS_COUNT];
-      int[] highs = new int[Cuboid.AXIS_COUNT];
-      for (int axis = 0; axis < Cuboid.AXIS_COUNT; axis++) {
-        IntArray translation = selector.getTranslation(axis);
-        int low = box.getLow(axis);
-        int high = box.getHigh(axis);
-        IntSummaryStatistics codes =
-            (translation.getLength() == 0 || !box.isRestricted(axis)
-                    ? IntStream.of(low, high)
-                    : IntStream.range(0, translation.getLength())
-                        .filter(
-                            code -> translation.get(code) >= low && translation.get(code) <= high))
-                .summaryStatistics();
-        lows[axis] = codes.getMin();
-        highs[axis] = codes.getMax();
-      }
-      IndexPage page = new IndexPage();
-      PackedColumn column = new PackedColumn();
-      CodeBatch batch = new CodeBatch(Scan.MAX_BATCH_ROW_COUNT);
-      for (TreeNode stripe : stripes) {
-        if (IntStream.range(0, Cuboid.AXIS_COUNT)
-            .anyMatch(axis -> stripe.lows[axis] > highs[axis] || stripe.highs[axis] < lows[axis])) {
-          continue;
-        }
-        page.load(file, stripe.offset, stripe.entryCount);
-        page.selectEntry(0);
-        file.prefetchBytes(page.getChildOffset(), stripe.offset);
-        for (int leaf = 0; leaf < stripe.entryCount; leaf++) {
-          page.selectEntry(leaf);
-          if (IntStream.range(0, Cuboid.AXIS_COUNT)
-              .allMatch(
-                  axis -> page.getLow(axis) <= highs[axis] && page.getHigh(axis) >= lows[axis])) {
-            readLeaf(page, column, batch);
-            selector.selectRows(batch);
-            consumer.accept(batch);
-          }
-        }
+      Predicate<IndexPage> isNeeded = selector.createEntryFilter();
+      CodeBatch batch = layout.createBatch(countRows());
+      for (Stripe stripe : stripes) {
+        stripe.readLeaves(file, isNeeded, batch, () -> {
+              selector.selectRows(batch);
+              consumer.accept(batch);
+            });
       }
     }
+  }
 
-    private void readLeaf(IndexPage entry, PackedColumn values, CodeBatch batch) {
-      batch.size = (int) entry.getRowCount();
-      for (int column = 0; column < Cuboid.AXIS_COUNT + IndexPage.MEASURE_COUNT; column++) {
-        entry.loadColumn(file, column, values);
-        if (column < Cuboid.AXIS_COUNT) {
-          values.readInts(0, batch.size, batch.codes[column]);
+  /** The events of one type, from the smallest suitable table of each cube that has one. */
+  record SummedRows(SummedSection section, int typeCode, RowLayout layout, long countRows) implements RowSource {
+    @Override
+    public void readRows(Cuboid target, Box box, Translations translations, Consumer<CodeBatch> consumer) {
+      List<TableScan> rawScans = new ArrayList<>(section.rawScans());
+      for (SummedSection.Part part : section.listParts(typeCode)) {
+        CubeTable table = part.findTable(typeCode, target);
+        if (table == null) {
+          rawScans.addAll(part.scans());
         } else {
-          values.readLongs(0, batch.size, batch.measures[column - Cuboid.AXIS_COUNT], batch.types);
+          CubeFile cube = table.section().file();
+          new StoredRows(table.cuboid(), cube.getTrees(), table.listStripes(), layout).readRows(target, box, translations.withSource(cube), consumer);
         }
+      }
+      if (!rawScans.isEmpty()) {
+        new Events(rawScans, typeCode, layout, countRows).readRows(target, box, translations, consumer);
       }
     }
   }

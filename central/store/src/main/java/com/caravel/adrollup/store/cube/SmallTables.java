@@ -22,10 +22,10 @@ final class SmallTables {
   static void collectRanges(CubeSection section, List<ByteRange> target) {
     IndexPage page = new IndexPage();
     List<CubeTable> tables = section.readTables(page, 0);
-    target.add(createRange(section.pageOffset(), section.pageOffset(), section.tableCount()));
-    long[] totalRowCounts = new long[EventType.BUILT_IN_COUNT];
+    target.add(createRange(section.pageOffset(), page, section.tableCount()));
+    long[] totalRowCounts = new long[EventType.MAX_COUNT];
     tables.forEach(table -> totalRowCounts[table.typeCode()] += table.rowCount());
-    long[] selectedRowCounts = new long[EventType.BUILT_IN_COUNT];
+    long[] selectedRowCounts = new long[EventType.MAX_COUNT];
     for (CubeTable table :
         tables.stream().sorted(Comparator.comparingLong(CubeTable::rowCount)).toList()) {
       int typeCode = table.typeCode();
@@ -34,29 +34,29 @@ final class SmallTables {
           || selectedRowCounts[typeCode] + table.rowCount() <= budgetRows) {
         selectedRowCounts[typeCode] += table.rowCount();
         page.selectEntry(table.entry());
-        collectTree(section.file().getFile().getSource(), page, target);
+        collectTree(page, target);
       }
     }
   }
 
   /** Adds the page that the selected entry of parent describes, and everything under it. */
-  private static void collectTree(ByteSource source, IndexPage parent, List<ByteRange> target) {
+  private static void collectTree(IndexPage parent, List<ByteRange> target) {
     IndexPage page = new IndexPage();
-    page.load(source, parent.getChildOffset(), parent.getChildEntryCount());
+    page.load(parent.getFile(), parent.getChildOffset(), parent.getChildEntryCount());
     long start = parent.getChildOffset();
     for (int entry = 0; entry < parent.getChildEntryCount(); entry++) {
       page.selectEntry(entry);
       if (page.getHeight() > 0) {
-        collectTree(source, page, target);
+        collectTree(page, target);
       } else {
         // Leaves directly precede their page.
         start = Math.min(start, page.getChildOffset());
       }
     }
-    target.add(createRange(start, parent.getChildOffset(), parent.getChildEntryCount()));
+    target.add(createRange(start, page, parent.getChildEntryCount()));
   }
 
-  private static ByteRange createRange(long start, long pageOffset, int entryCount) {
-    return new ByteRange(start, pageOffset + IndexPage.getByteCount(entryCount));
+  private static ByteRange createRange(long start, IndexPage page, int entryCount) {
+    return new ByteRange(start, page.getPageOffset() + page.getFile().getPageBytes(entryCount));
   }
 }

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.store.column.PackedColumn;
+import java.util.function.Predicate;
 import com.caravel.adrollup.store.column.ByteSource;
 import java.util.List;
 
@@ -12,9 +14,13 @@ record Stripe(
     long pageOffset, int leafCount, int rowCount, int lowCell, int highCell, Region region) {
   static final int MAX_ROW_COUNT = 1 << 15;
 
+  static Stripe of(TreeNode page) {
+    return new Stripe(page.offset, page.entryCount, (int) page.rowCount, page.lows[Cuboid.TIME_AXIS], page.highs[Cuboid.TIME_AXIS], Region.Constant.ALL);
+  }
+
   /** Adds the stripes that intersect region, under the selected entry of parent, to target. */
   static void collectStripes(
-      ByteSource source, IndexPage parent, Region region, List<Stripe> target) {
+      TreeFile source, IndexPage parent, Region region, List<Stripe> target) {
     Region remaining = region.restrictTo(parent);
     if (remaining == Region.Constant.NONE) {
       return;
@@ -40,7 +46,7 @@ record Stripe(
   }
 
   /** Returns the number of rows in the leaves that intersect the region. Overwrites page. */
-  int countReadRows(ByteSource source, IndexPage page) {
+  int countReadRows(TreeFile source, IndexPage page) {
     if (region == Region.Constant.ALL || leafCount == 1) {
       return rowCount;
     }
@@ -51,6 +57,25 @@ record Stripe(
       readCount += region.restrictTo(page) == Region.Constant.NONE ? 0 : (int) page.getRowCount();
     }
     return readCount;
+  }
+
+  /** Reads each leaf whose entry isNeeded accepts into batch, and calls action. */
+  void readLeaves(TreeFile source, Predicate<IndexPage> isNeeded, CodeBatch batch, Runnable action) {
+    IndexPage page = new IndexPage();
+    PackedColumn column = new PackedColumn();
+    page.load(source, pageOffset, leafCount);
+    boolean isPrefetched = leafCount == 1;
+    for (int leaf = 0; leaf < leafCount; leaf++) {
+      page.selectEntry(leaf);
+      if (isNeeded.test(page)) {
+        if (!isPrefetched) {
+          source.bytes().prefetchBytes(page.getChildOffset(), pageOffset);
+          isPrefetched = true;
+        }
+        batch.readLeaf(page, column);
+        action.run();
+      }
+    }
   }
 
   /** Returns this stripe without its rows outside the time cells [startCell, endCell). */

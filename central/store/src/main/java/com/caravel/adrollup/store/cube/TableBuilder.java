@@ -1,5 +1,7 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.store.Scan;
+import java.util.stream.IntStream;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.column.PackedColumn;
 import java.io.IOException;
@@ -18,24 +20,7 @@ import org.jspecify.annotations.Nullable;
  * start in a later round, and read it from the file.
  */
 final class TableBuilder {
-  /** What all tables may take, in a partition that spans most of its day. */
-  private static final double MAX_BYTES_PER_EVENT = 11.25;
-
-  /** The budget of rollups in other partitions, and in sections without {@link Cuboid#BASE}. */
-  private static final double MIN_ROLLUP_ROWS_PER_EVENT = 0.2;
-
-  /**
-   * The dashboard's breakdowns, which a section without {@link Cuboid#BASE} gets beyond its budget.
-   */
-  private static final List<Cuboid> STANDARD_CUBOIDS =
-      List.of(
-          findCuboid(Dimension.CREATIVE),
-          findCuboid(Dimension.PUBLISHER),
-          findCuboid(Dimension.REGION),
-          findCuboid(Dimension.CAMPAIGN, Dimension.COUNTRY));
-
-  /** A standard rollup must be this many times smaller than the raw rows. */
-  private static final int MIN_STANDARD_REDUCTION = 5;
+  
 
   /** Raw rows are ordered only by time, so all boxes of one time range read the same rows. */
   private static final int MAX_READS_PER_RAW_ROW = 8;
@@ -49,11 +34,10 @@ final class TableBuilder {
   /** Shorter ranges of time would leave too few splits for the other axes. */
   private static final double MIN_TIME_SHARE = 1.0 / 14;
 
-  /** What rollups save per row, over all tables, by having fewer columns. */
-  private static final double OMITTED_COLUMN_BYTES = 0.3;
+  
 
   private static final int SPLIT_SAMPLE_COUNT = 255;
-  private static final Cuboid BILLING_CUBOID = findCuboid(Dimension.CAMPAIGN);
+  
 
   private final CubeBuilder owner;
   private final CubeLimits limits;
@@ -65,8 +49,12 @@ final class TableBuilder {
   /** All events if they fit in one task, and otherwise a sample. */
   private final CubeRows sample;
 
+ private final RowLayout layout;
+
   /** The part of a table that one task builds. */
   private record Part(Box box, double rowCount, List<TreeNode> stripes) {}
+
+  private interface PartWriter { void writePart(int index, Part part) throws IOException; }
 
   TableBuilder(
       CubeBuilder owner,
@@ -79,86 +67,62 @@ final class TableBuilder {
     this.typeCode = typeCode;
     this.translations = translations;
     this.sample = sample;
+ layout = sample.getLayout();
     limits = owner.getLimits();
     eventCount = section.countEvents(typeCode);
   }
 
   /** Builds the tables, or leaves tasks for them with the owner. */
   void buildTables() throws IOException {
-    boolean isComplete = sample.size() == eventCount;
-    RowSource events =
-        isComplete
-            ? new RowSource.HeapRows(Cuboid.BASE, sample)
-            : new RowSource.Events(section.scans, typeCode, eventCount);
+    SummedSection summed = section.getSummed();
+    RowSource events = sample.size() == eventCount ? new RowSource.HeapRows(Cuboid.BASE, sample)
+            : summed == null ? new RowSource.Events(section.scans, typeCode, layout, eventCount)
+            : new RowSource.SummedRows(summed, typeCode, layout, eventCount);
     // Without its base table a rare type would need the raw rows of all types.
-    boolean hasBase = owner.needsBase(section) || eventCount <= section.rowCount / 8;
-    BuildPlan root = planTables(hasBase);
-    if (hasBase) {
-      buildTable(root, events);
+    boolean isRare = eventCount <= section.rowCount / 8;
+    TablePlanner planner = new TablePlanner(limits, translations, sample, eventCount, owner.needsBase(section) || isRare);
+    if (summed != null && (!isRare || eventCount >= limits.getMinBaseRows())) {
+      sumTables(summed, planner, events);
+    } else if (planner.hasBase()) {
+      buildTable(planTables(planner), events);
     } else {
-      buildChildren(root, events);
+      buildChildren(planTables(planner), events);
     }
   }
 
-  private BuildPlan planTables(boolean hasBase) {
-    BuildPlan root = new BuildPlan(Cuboid.BASE, (double) eventCount);
-    if (eventCount < limits.getMinParentRows() || sample.size() == 0) {
-      if (eventCount >= limits.minSectionRows() || !hasBase) {
-        root.children().add(new BuildPlan(BILLING_CUBOID, 1));
-      }
-      return root;
-    }
-    double[] rowCounts =
-        SizeModel.estimateRowCounts(
-            sample.selectEvenly(Math.clamp(eventCount / 8, 4096, CubeBuilder.MAX_SAMPLE_ROWS)),
-            eventCount,
-            translations);
-    double baseRowCount = hasBase ? rowCounts[Cuboid.BASE.getId()] : eventCount;
-    double budgetRows = MIN_ROLLUP_ROWS_PER_EVENT * eventCount;
-    if (owner.needsBase(section) && owner.spansMostOfDay()) {
-      budgetRows =
-          Math.max(
-              budgetRows,
-              MAX_BYTES_PER_EVENT * eventCount / estimateRowBytes(baseRowCount) - baseRowCount);
-    }
-    root = new BuildPlan(Cuboid.BASE, baseRowCount);
-    List<Cuboid> rollups =
-        new ArrayList<>(
-            RollupChooser.chooseRollups(
-                rowCounts, (long) baseRowCount, budgetRows, limits.getMinParentRows()));
-    for (Cuboid standard : STANDARD_CUBOIDS) {
-      if (!hasBase && rollups.stream().noneMatch(rollup -> rollup.coversCuboid(standard))) {
-        Cuboid.ALL.reversed().stream()
-            .filter(
-                cuboid ->
-                    cuboid.getDimensions().equals(standard.getDimensions())
-                        && cuboid.getLevel(Cuboid.TIME_AXIS) < TimeCells.QUARTER_LEVEL
-                        && MIN_STANDARD_REDUCTION * rowCounts[cuboid.getId()] <= eventCount)
-            .findFirst()
-            .ifPresent(rollups::add);
-      }
-    }
-    root.addRollups(rollups, rowCounts);
-    return root;
+  private BuildPlan planTables(TablePlanner planner) {
+    if (!planner.hasRollups()) { return planner.planBilling(); }
+    if (owner.spansMostOfDay()) { return planner.planTables(/* hasDayBudget= */ owner.needsBase(section)); }
+    Scan scan = section.scans.getFirst();
+    return owner.getPlans().getPlan(
+            new RememberedPlans.Key(scan.getAdvertiser(), scan.isRetraction(), typeCode, planner.hasBase(), owner.getSpanClass()),
+            eventCount, () -> planner.planTables(/* hasDayBudget= */ false));
   }
 
-  /** Returns the coarsest cuboid that has dimensions. */
-  private static Cuboid findCuboid(Dimension... dimensions) {
-    return Cuboid.ALL.stream()
-        .filter(cuboid -> cuboid.getDimensions().containsAll(List.of(dimensions)))
-        .findFirst()
-        .orElseThrow();
+  /** Sums the rollups from those of earlier cubes, which are far smaller than the base table. */
+  private void sumTables(SummedSection summed, TablePlanner planner, RowSource events) throws IOException {
+    BuildPlan root = planner.hasRollups() ? planner.planSums(summed.countSourceRows(typeCode)) : planner.planBilling();
+    if (planner.hasBase()) {
+      BuildPlan base = new BuildPlan(Cuboid.BASE, root.rowCount());
+      List<CubeTable> tables = summed.listBaseTables(typeCode);
+      if (tables.isEmpty()) { buildTable(base, events); } else { copyTables(base, tables); }
+    }
+    buildChildren(root, events);
   }
 
-  /** Each halving of a leaf's share of the table saves about a bit of the codes. */
-  private double estimateRowBytes(double baseRowCount) {
-    CubeRows leaf = sample.selectEvenly(PackedColumn.MAX_VALUE_COUNT);
-    double savedBits = PackedColumn.getWidth((long) baseRowCount / leaf.size());
-    return Math.max(
-        4,
-        (double) TreeWriter.measureLeaf(leaf) / leaf.size()
-            - savedBits / Byte.SIZE
-            - OMITTED_COLUMN_BYTES);
+  /**
+   * Joins the trees of tables. Their union would have only a few percent fewer rows, and its tree
+   * would be divided by time about as often.
+   */
+  private void copyTables(BuildPlan plan, List<CubeTable> tables) {
+    buildParts(plan, tables.stream().map(table -> new Part(Box.UNBOUNDED, (double) table.rowCount(), new ArrayList<>())).toList(), eventCount,
+        (index, part) -> {
+          CubeFile cube = tables.get(index).section().file();
+          BoxSelector selector = new BoxSelector(translations.withSource(cube), plan.cuboid(), plan.cuboid(), part.box());
+          for (Stripe stripe : tables.get(index).listStripes()) {
+            part.stripes().add(TreeWriter.copyStripe(cube.getTrees(), stripe, selector, layout, owner.getFile(plan)));
+          }
+        });
   }
 
   private void buildChildren(BuildPlan parent, RowSource source) throws IOException {
@@ -180,13 +144,12 @@ final class TableBuilder {
       finishTable(plan, parts, rows);
       return;
     }
-    CubeRows distinctSample = new CubeRows(sample.size());
+    CubeRows distinctSample = new CubeRows(sample.size(), layout);
     new RowSource.HeapRows(Cuboid.BASE, sample)
         .readRows(plan.cuboid(), Box.UNBOUNDED, translations, distinctSample::sumRows);
     double partShare = getMaxPartRows() / section.rowCount;
     double maxTimeShare =
-        source instanceof RowSource.Events
-            ? Math.clamp(
+        source instanceof RowSource.Events || (source instanceof RowSource.SummedRows && plan.cuboid() == Cuboid.BASE) ? Math.clamp(
                 MIN_TIME_SHARE,
                 MAX_READS_PER_RAW_ROW * partShare,
                 MAX_READS_PER_DENSE_RAW_ROW * partShare)
@@ -199,22 +162,23 @@ final class TableBuilder {
         rowCount / Math.max(1, distinctSample.size()),
         maxTimeShare,
         parts);
+    buildParts(plan, parts, source.countRows(), (_, part) -> buildPart(plan, part, source));
+  }
+
+  /** Adds a task for each of parts, which together read rowCount rows. The last ends the table. */
+  private void buildParts(BuildPlan plan, List<Part> parts, long rowCount, PartWriter writer) {
     AtomicInteger remainingCount = new AtomicInteger(parts.size());
-    for (Part part : parts) {
-      owner.addTask(
-          source.countRows() / parts.size(),
-          () -> {
-            buildPart(plan, part, source);
-            if (remainingCount.decrementAndGet() == 0) {
-              finishTable(plan, parts, null);
-            }
+    for (int index : IntStream.range(0, parts.size()).toArray()) {
+      owner.addTask(rowCount / parts.size(), () -> {
+            writer.writePart(index, parts.get(index));
+            if (remainingCount.decrementAndGet() == 0) { finishTable(plan, parts, null); }
           });
     }
   }
 
   /** Leaves room for errors of the estimates. */
   private double getMaxPartRows() {
-    return 0.75 * limits.getMaxTaskRows();
+    return 0.75 * limits.getMaxTaskRows(layout);
   }
 
   private void divideBox(
@@ -251,14 +215,14 @@ final class TableBuilder {
    */
   private @Nullable CubeRows buildPart(BuildPlan plan, Part part, RowSource source)
       throws IOException {
-    CubeRows rows = new CubeRows(Math.min(source.countRows(), (long) (1.2 * part.rowCount())));
+    CubeRows rows = new CubeRows(Math.min(source.countRows(), (long) (1.2 * part.rowCount())), layout);
     try {
       source.readRows(
           plan.cuboid(),
           part.box(),
           translations,
           batch -> {
-            if (rows.size() > limits.getMaxTaskRows()) {
+            if (rows.size() > limits.getMaxTaskRows(layout)) {
               writeRows(plan, rows, part);
               rows.clear();
             }
@@ -298,7 +262,7 @@ final class TableBuilder {
       buildChildren(plan, new RowSource.HeapRows(plan.cuboid(), rows));
     } else if (!plan.children().isEmpty()) {
       buildChildren(
-          plan, new RowSource.StoredRows(plan.cuboid(), owner.mapWrittenBytes(plan), stripes));
+          plan, new RowSource.StoredRows(plan.cuboid(), new TreeFile(owner.mapWrittenBytes(plan), layout.amounts()), stripes.stream().map(Stripe::of).toList(), layout));
     }
   }
 }

@@ -1,12 +1,19 @@
 package com.caravel.adrollup.store.cube;
 
+import org.jspecify.annotations.Nullable;
 import com.caravel.adrollup.store.file.IntArray;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Translates the codes of one section between cuboids. An empty array leaves codes unchanged. */
-record Translations(List<LevelCodes> axes, int midnightQuarter) {
+/**
+ * Translates the codes of one section between cuboids. An empty array leaves codes unchanged.
+ *
+ * @param source the cube whose codes are translated, or null for those of the file that is being built
+ */
+record Translations(List<LevelCodes> axes, int midnightQuarter, @Nullable CubeFile source) {
+  Translations withSource(CubeFile newSource) { return new Translations(axes, midnightQuarter, newSource); }
+
   /** Translates the raw rows of batch to the codes of {@link Cuboid#BASE}. */
   void translateRawRows(CodeBatch batch) {
     for (int axis = 0; axis < axes.size(); axis++) {
@@ -14,14 +21,12 @@ record Translations(List<LevelCodes> axes, int midnightQuarter) {
     }
   }
 
-  IntArray[] listTranslations(Cuboid from, Cuboid to) {
-    IntArray[] translations = new IntArray[Cuboid.AXIS_COUNT];
-    Arrays.setAll(
-        translations, axis -> findTranslation(axis, from.getLevel(axis), to.getLevel(axis)));
-    return translations;
-  }
+  
 
   IntArray findTranslation(int axis, int fromLevel, int toLevel) {
+    if (source != null && axis != Cuboid.TIME_AXIS) {
+      return axes.get(axis).getTranslation(source.getLevel(axis, fromLevel), toLevel);
+    }
     if (fromLevel == toLevel) {
       return IntArray.EMPTY;
     }

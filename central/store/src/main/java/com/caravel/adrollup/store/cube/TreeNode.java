@@ -11,17 +11,19 @@ final class TreeNode {
 
   final int[] lows = new int[Cuboid.AXIS_COUNT];
   final int[] highs = new int[Cuboid.AXIS_COUNT];
-  final long[] bases = new long[IndexPage.MEASURE_COUNT];
-  final int[] widths = new int[IndexPage.MEASURE_COUNT];
+  final long[] bases;
+  final int[] widths;
   long offset;
   long rowCount;
   int entryCount;
   int height;
   int tag;
 
+  TreeNode(int measureCount) { bases = new long[measureCount]; widths = new int[measureCount]; }
+
   /** Appends a page for children to output, whose first byte has startOffset. */
   static TreeNode writePage(List<TreeNode> children, long startOffset, ByteOutput output) {
-    TreeNode page = new TreeNode();
+    TreeNode page = new TreeNode(children.getFirst().bases.length);
     page.offset = startOffset + output.getLength();
     page.entryCount = children.size();
     Arrays.fill(page.lows, Integer.MAX_VALUE);
@@ -32,7 +34,7 @@ final class TreeNode {
         page.lows[axis] = Math.min(page.lows[axis], child.lows[axis]);
         page.highs[axis] = Math.max(page.highs[axis], child.highs[axis]);
       }
-      for (int measure = 0; measure < IndexPage.MEASURE_COUNT; measure++) {
+      for (int measure = 0; measure < page.widths.length; measure++) {
         page.widths[measure] |= child.widths[measure] != 0 || child.bases[measure] != 0 ? 1 : 0;
       }
     }

@@ -12,32 +12,40 @@ import org.jspecify.annotations.Nullable;
 final class TreeWriter {
   private static final int SAMPLE_COUNT = 31;
 
-  private final CubeRows rows;
-  private final int maxLeafRowCount;
+  
   private final ByteOutput output = new ByteOutput();
   private final CodeBatch batch;
   private final long[] values;
   private final List<TreeNode> stripes = new ArrayList<>();
 
-  private TreeWriter(CubeRows rows, int maxLeafRowCount) {
-    this.rows = rows;
-    this.maxLeafRowCount = maxLeafRowCount;
-    batch = new CodeBatch(rows.size());
+  private TreeWriter(CodeBatch batch) {
+    this.batch = batch;
     values = new long[batch.types.length];
   }
 
   /** Reorders rows, appends them to file, and returns their stripes. Threads may share file. */
   static List<TreeNode> writeStripes(
       CubeRows rows, Box box, int maxLeafRowCount, DataFileWriter file) throws IOException {
-    TreeWriter writer = new TreeWriter(rows, maxLeafRowCount);
+    TreeWriter writer = new TreeWriter(rows.getLayout().createBatch(rows.size()));
     if (rows.size() > 0) {
-      writer.writeNode(0, rows.size(), box, null);
+      writer.writeNode(rows, 0, rows.size(), box, maxLeafRowCount, null);
     }
-    synchronized (file) {
-      writer.stripes.forEach(stripe -> stripe.offset += file.getPosition());
-      writer.output.drainTo(file);
-    }
-    return writer.stripes;
+    return writer.drainStripes(file);
+  }
+
+  /**
+   * Appends the leaves of a stripe of source to file, with the codes of translations, and returns
+   * the new stripe. Translations keep the order of codes, so the leaves still form a k-d tree.
+   */
+  static TreeNode copyStripe(TreeFile source, Stripe stripe, BoxSelector translations, RowLayout layout, DataFileWriter file) throws IOException {
+    TreeWriter writer = new TreeWriter(layout.createBatch(stripe.rowCount()));
+    List<TreeNode> leaves = new ArrayList<>();
+    stripe.readLeaves(source, _ -> true, writer.batch, () -> {
+          translations.selectRows(writer.batch);
+          leaves.add(writer.writeBatch());
+        });
+    writer.stripes.add(TreeNode.writePage(leaves, 0, writer.output));
+    return writer.drainStripes(file).getFirst();
   }
 
   /** Appends the pages above stripes to file, which threads may share, and returns their root. */
@@ -52,20 +60,27 @@ final class TreeWriter {
 
   /** Returns the bytes that rows would take as one leaf. */
   static int measureLeaf(CubeRows rows) {
-    TreeWriter writer = new TreeWriter(rows, rows.size());
-    var _ = writer.writeLeaf(0, rows.size());
+    TreeWriter writer = new TreeWriter(rows.getLayout().createBatch(rows.size())); var _ = writer.writeLeaf(rows, 0, rows.size());
     return writer.output.getLength();
   }
 
+  private List<TreeNode> drainStripes(DataFileWriter file) throws IOException {
+    synchronized (file) {
+      stripes.forEach(stripe -> stripe.offset += file.getPosition());
+      output.drainTo(file);
+    }
+    return stripes;
+  }
+
   /** Writes the rows [start, end), and adds their leaves to those of the current stripe, if any. */
-  private void writeNode(int start, int end, Box box, @Nullable List<TreeNode> leaves) {
+  private void writeNode(CubeRows rows, int start, int end, Box box, int maxLeafRowCount, @Nullable List<TreeNode> leaves) {
     if (leaves == null
         && end - start <= maxLeafRowCount * (Stripe.MAX_ROW_COUNT / PackedColumn.MAX_VALUE_COUNT)) {
       List<TreeNode> stripeLeaves = new ArrayList<>();
-      writeNode(start, end, box, stripeLeaves);
+      writeNode(rows, start, end, box, maxLeafRowCount, stripeLeaves);
       stripes.add(TreeNode.writePage(stripeLeaves, 0, output));
     } else if (leaves != null && end - start <= maxLeafRowCount) {
-      leaves.add(writeLeaf(start, end));
+      leaves.add(writeLeaf(rows, start, end));
     } else {
       Box.Split split = rows.findSplit(start, end, box, SAMPLE_COUNT);
       int middle = split == null ? (start + end) >>> 1 : rows.partitionRows(start, end, split);
@@ -75,17 +90,21 @@ final class TreeWriter {
         split = null;
         middle = (start + end) >>> 1;
       }
-      writeNode(start, middle, split == null ? box : box.selectHalf(split, true), leaves);
-      writeNode(middle, end, split == null ? box : box.selectHalf(split, false), leaves);
+      writeNode(rows, start, middle, split == null ? box : box.selectHalf(split, true), maxLeafRowCount, leaves);
+      writeNode(rows, middle, end, split == null ? box : box.selectHalf(split, false), maxLeafRowCount, leaves);
     }
   }
 
-  private TreeNode writeLeaf(int start, int end) {
-    TreeNode leaf = new TreeNode();
-    leaf.offset = output.getLength();
+  private TreeNode writeLeaf(CubeRows rows, int start, int end) {
     rows.readRows(start, end, batch);
+    return writeBatch();
+  }
+
+  private TreeNode writeBatch() {
+    TreeNode leaf = new TreeNode(batch.measures.length);
+    leaf.offset = output.getLength();
     leaf.rowCount = batch.size;
-    for (int column = 0; column < Cuboid.AXIS_COUNT + IndexPage.MEASURE_COUNT; column++) {
+    for (int column = 0; column < Cuboid.AXIS_COUNT + batch.measures.length; column++) {
       int measure = column - Cuboid.AXIS_COUNT;
       long[] source = measure < 0 ? widenCodes(batch.codes[column]) : batch.measures[measure];
       long low = Long.MAX_VALUE;

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.lifecycle;
 
+import com.caravel.adrollup.store.cube.RememberedPlans;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.store.archive.Archive;
@@ -42,6 +43,7 @@ final class StoreState {
   private static final long COMMIT_RETRY_DELAY_MS = 1000;
 
   private final NodeEnvironment environment;
+  private final RememberedPlans cubePlans = new RememberedPlans();
   private final long memtableBytes;
   private final TrackedLoop loop;
   private final StoreDirectory directory;
@@ -117,8 +119,7 @@ final class StoreState {
             Math.clamp(storeLimits.compactionPolicy().minRollupRows(), 1, 1 << 24),
             taskBytes,
             MemoryBudget.COMPACTION.getBytes()),
-        advertiserZones,
-        threadCount,
+        advertiserZones, cubePlans, threadCount,
         this::checkUsable);
   }
 

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.read;
 
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.Grain;
@@ -104,9 +105,7 @@ public final class RollupSets {
     }
     return new RollupSet(
         getFileName(partition),
-        advertiser,
-        rawScans,
-        section != null
+        advertiser, Measure.BUILT_IN, rawScans, section != null
             ? section.listRollups()
             : partition.findRollups(buffers, sectionId, advertiser, 0).stream()
                 .map(RollupSets::describeRollup)
