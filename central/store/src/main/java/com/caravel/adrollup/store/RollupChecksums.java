@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+
 /**
  * Computes checksums of rows as a rollup groups them. Not thread-safe.
  *
@@ -52,7 +53,8 @@ final class RollupChecksums {
 
   RollupChecksums(RandomGenerator random) {
     seed = random.nextLong();
-    Arrays.setAll(countFactorsByType, typeCode -> getFactor(Measure.ofCount(EventType.fromCode(typeCode))));
+    Arrays.setAll(
+        countFactorsByType, typeCode -> getFactor(Measure.ofCount(EventType.fromCode(typeCode))));
   }
 
   /**
@@ -60,31 +62,51 @@ final class RollupChecksums {
    *
    * @param ownIndex the rollup whose rows the scans are, or -1. Its times are not rounded to cells.
    */
-  long[] computeChecksums(List<Scan> scans, List<Measure> measures, List<RollupSet.Cells> rollups, int ownIndex, int partIndex, int partCount) {
+  long[] computeChecksums(
+      List<Scan> scans,
+      List<Measure> measures,
+      List<RollupSet.Cells> rollups,
+      int ownIndex,
+      int partIndex,
+      int partCount) {
     Map<DimensionGroup, Set<List<Dimension>>> dimensionsByGroup = new TreeMap<>();
     Map<List<Long>, CellTerms> cellTerms = new HashMap<>();
     List<Grouping> groupings = new ArrayList<>();
     for (RollupSet.Cells rollup : rollups) {
       List<long[]> terms = new ArrayList<>();
-      terms.add(groupings.size() == ownIndex ? timesMs : cellTerms.computeIfAbsent(rollup.cellStartsMs(), RollupChecksums::createCellTerms).terms);
-      rollup.dimensions().stream().collect(Collectors.groupingBy(Dimension::getGroup)).forEach((group, dimensions) -> {
-            dimensionsByGroup.computeIfAbsent(group, _ -> new HashSet<>()).add(dimensions);
-            terms.add(termsByDimensions.computeIfAbsent(dimensions, _ -> new long[BATCH_ROW_COUNT]));
-          });
+      terms.add(
+          groupings.size() == ownIndex
+              ? timesMs
+              : cellTerms.computeIfAbsent(rollup.cellStartsMs(), RollupChecksums::createCellTerms)
+                  .terms);
+      rollup.dimensions().stream()
+          .collect(Collectors.groupingBy(Dimension::getGroup))
+          .forEach(
+              (group, dimensions) -> {
+                dimensionsByGroup.computeIfAbsent(group, _ -> new HashSet<>()).add(dimensions);
+                terms.add(
+                    termsByDimensions.computeIfAbsent(dimensions, _ -> new long[BATCH_ROW_COUNT]));
+              });
       groupings.add(new Grouping(groupings.size(), rollup.typeCode(), terms));
     }
     groupings.sort(Comparator.comparingInt(Grouping::typeCode));
     long[] checksums = new long[rollups.size()];
     for (Scan scan : scans) {
       int endRow = (int) (scan.getRowCount() * (partIndex + 1L) / partCount);
-      for (int startRow = (int) ((long) scan.getRowCount() * partIndex / partCount), rowCount; startRow < endRow; startRow += rowCount) {
+      for (int startRow = (int) ((long) scan.getRowCount() * partIndex / partCount), rowCount;
+          startRow < endRow;
+          startRow += rowCount) {
         rowCount = Math.min(scan.countBatchRows(buffers, startRow), endRow - startRow);
         readWeights(scan, measures, startRow, rowCount);
         scan.readTimesMs(buffers, startRow, rowCount, timesMs);
-        for (CellTerms cells : cellTerms.values()) { findCells(cells, rowCount); }
+        for (CellTerms cells : cellTerms.values()) {
+          findCells(cells, rowCount);
+        }
         for (var entry : dimensionsByGroup.entrySet()) {
           scan.readTupleCodes(buffers, entry.getKey(), startRow, rowCount, codes);
-          for (List<Dimension> dimensions : entry.getValue()) { computeKeyTerms(scan.getDictionary(), dimensions, rowCount); }
+          for (List<Dimension> dimensions : entry.getValue()) {
+            computeKeyTerms(scan.getDictionary(), dimensions, rowCount);
+          }
         }
         addBatch(groupings, /* selectsTypes= */ !scan.isRollup(), rowCount, checksums);
       }
@@ -92,24 +114,30 @@ final class RollupChecksums {
     return checksums;
   }
 
-  private void addBatch(List<Grouping> groupings, boolean selectsTypes, int rowCount, long[] checksums) {
+  private void addBatch(
+      List<Grouping> groupings, boolean selectsTypes, int rowCount, long[] checksums) {
     int selectedTypeCode = -1;
     for (Grouping grouping : groupings) {
       if (selectsTypes && grouping.typeCode != selectedTypeCode) {
         selectedTypeCode = grouping.typeCode;
-        for (int row = 0; row < rowCount; row++) { typeWeights[row] = types[row] == selectedTypeCode ? weights[row] : 0; }
+        for (int row = 0; row < rowCount; row++) {
+          typeWeights[row] = types[row] == selectedTypeCode ? weights[row] : 0;
+        }
       }
       long[] keys = grouping.terms.getFirst();
       for (int index = 1; index < grouping.terms.size(); index++) {
         addTerms(keys, grouping.terms.get(index), rowCount, values);
         keys = values;
       }
-      checksums[grouping.index] += sumWeightedHashes(keys, selectedTypeCode < 0 ? weights : typeWeights, rowCount);
+      checksums[grouping.index] +=
+          sumWeightedHashes(keys, selectedTypeCode < 0 ? weights : typeWeights, rowCount);
     }
   }
 
   private static void addTerms(long[] first, long[] second, int rowCount, long[] target) {
-    for (int row = 0; row < rowCount; row++) { target[row] = first[row] + second[row]; }
+    for (int row = 0; row < rowCount; row++) {
+      target[row] = first[row] + second[row];
+    }
   }
 
   private static long sumWeightedHashes(long[] keys, long[] rowWeights, int rowCount) {
@@ -126,28 +154,36 @@ final class RollupChecksums {
       Arrays.fill(weights, 0, rowCount, 0);
     } else {
       scan.readTypeCodes(buffers, startRow, rowCount, types);
-      for (int row = 0; row < rowCount; row++) { weights[row] = countFactorsByType[types[row]]; }
+      for (int row = 0; row < rowCount; row++) {
+        weights[row] = countFactorsByType[types[row]];
+      }
     }
     for (Measure measure : measures) {
-      if ((scan.isRollup() || !measure.isCount()) && scan.readMeasure(buffers, measure, startRow, rowCount, values) > 0) {
+      if ((scan.isRollup() || !measure.isCount())
+          && scan.readMeasure(buffers, measure, startRow, rowCount, values) > 0) {
         addProducts(values, getFactor(measure), rowCount, weights);
       }
     }
   }
 
   private static void addProducts(long[] source, long factor, int rowCount, long[] target) {
-    for (int row = 0; row < rowCount; row++) { target[row] += source[row] * factor; }
+    for (int row = 0; row < rowCount; row++) {
+      target[row] += source[row] * factor;
+    }
   }
 
   private static void addProducts(int[] source, long factor, int rowCount, long[] target) {
-    for (int row = 0; row < rowCount; row++) { target[row] += source[row] * factor; }
+    for (int row = 0; row < rowCount; row++) {
+      target[row] += source[row] * factor;
+    }
   }
 
   private static CellTerms createCellTerms(List<Long> cellStartsMs) {
     long dayStartMs = Grain.DAY.getCellStart(cellStartsMs.getFirst());
     long[] startsByQuarter = new long[QUARTER_COUNT];
     for (long startMs : cellStartsMs) {
-      Arrays.fill(startsByQuarter, (int) (startMs - dayStartMs) / QUARTER_MS, QUARTER_COUNT, startMs);
+      Arrays.fill(
+          startsByQuarter, (int) (startMs - dayStartMs) / QUARTER_MS, QUARTER_COUNT, startMs);
     }
     return new CellTerms(dayStartMs, startsByQuarter, new long[BATCH_ROW_COUNT]);
   }
@@ -160,7 +196,8 @@ final class RollupChecksums {
   }
 
   /** Computes the terms of dimensions from their group's tuples in codes. */
-  private void computeKeyTerms(StoreDictionary dictionary, List<Dimension> dimensions, int rowCount) {
+  private void computeKeyTerms(
+      StoreDictionary dictionary, List<Dimension> dimensions, int rowCount) {
     long[] terms = Objects.requireNonNull(termsByDimensions.get(dimensions));
     Arrays.fill(terms, 0, rowCount, 0);
     DimensionGroup group = dimensions.getFirst().getGroup();
@@ -175,9 +212,15 @@ final class RollupChecksums {
     }
   }
 
-  private long getFactor(Measure measure) { return createFactor(measure.getIndex()); }
+  private long getFactor(Measure measure) {
+    return createFactor(measure.getIndex());
+  }
 
-  private long getFactor(Dimension dimension) { return createFactor(Measure.MAX_COUNT + dimension.getNumber()); }
+  private long getFactor(Dimension dimension) {
+    return createFactor(Measure.MAX_COUNT + dimension.getNumber());
+  }
 
-  private long createFactor(int number) { return new SplittableRandom(seed + number).nextLong() | 1; }
+  private long createFactor(int number) {
+    return new SplittableRandom(seed + number).nextLong() | 1;
+  }
 }

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.store;
 
-import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.Measure;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -10,14 +10,15 @@ import java.util.function.Supplier;
  * The stored rollups of one advertiser in one file, and the raw rows that each of them sums.
  *
  * @param fileName names an immutable file
- * @param measures include all that are not 0 in some raw row or rollup
+ * @param measures include all that are not 0 in some raw row
  * @param structureCheck describes a fault in what plans rely on to skip rows, which sums cannot
  *     show. It reads the rows.
  */
 public record RollupSet(
     String fileName,
     long advertiser,
-    List<Measure> measures, List<Scan> rawScans,
+    List<Measure> measures,
+    List<Scan> rawScans,
     List<Cells> rollups,
     Supplier<Optional<String>> structureCheck) {
   /**

@@ -1,15 +1,9 @@
 package com.caravel.adrollup.store;
 
-import com.caravel.adrollup.model.event.Dimension;
-import com.caravel.adrollup.model.event.Measure;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -21,7 +15,9 @@ import java.util.stream.IntStream;
 public final class RollupVerifier {
   private final RollupChecksums checksums;
 
-  public RollupVerifier(RandomGenerator random) { checksums = new RollupChecksums(random); }
+  public RollupVerifier(RandomGenerator random) {
+    checksums = new RollupChecksums(random);
+  }
 
   /**
    * Returns at least one rollup if any is wrong. Those that a wrong one covers may be listed too.
@@ -41,23 +37,36 @@ public final class RollupVerifier {
    */
   public long[] computeDifferences(RollupSet set, int partIndex, int partCount) {
     List<RollupSet.Cells> rollups = set.rollups();
-    List<Integer> order = IntStream.range(0, rollups.size()).boxed()
-        .sorted(Comparator.comparingLong(index -> rollups.get(index).countRows())).toList();
-    // The key -1 stands for the raw rows. A table is read once, for itself and those that it covers.
+    List<Integer> order =
+        IntStream.range(0, rollups.size())
+            .boxed()
+            .sorted(Comparator.comparingLong(index -> rollups.get(index).countRows()))
+            .toList();
+    // The key -1 stands for the raw rows. A table is read once, for itself and those that it
+    // covers.
     Map<Integer, List<Integer>> indexesBySource = new TreeMap<>();
     for (int position = 0; position < order.size(); position++) {
       int index = order.get(position);
-      int source = order.stream().skip(position + 1L).filter(larger -> rollups.get(larger).coversRollup(rollups.get(index))).findFirst().orElse(-1);
+      int source =
+          order.stream()
+              .skip(position + 1L)
+              .filter(larger -> rollups.get(larger).coversRollup(rollups.get(index)))
+              .findFirst()
+              .orElse(-1);
       indexesBySource.computeIfAbsent(source, _ -> new ArrayList<>()).add(index);
       indexesBySource.computeIfAbsent(index, _ -> new ArrayList<>()).add(index);
     }
     long[] differences = new long[rollups.size()];
-    indexesBySource.forEach((source, indexes) -> {
-          long[] sums = checksums.computeChecksums(
-              source < 0 ? set.rawScans() : rollups.get(source).scans(),
-              set.measures(),
-              indexes.stream().map(rollups::get).toList(),
-              indexes.indexOf(source), partIndex, partCount);
+    indexesBySource.forEach(
+        (source, indexes) -> {
+          long[] sums =
+              checksums.computeChecksums(
+                  source < 0 ? set.rawScans() : rollups.get(source).scans(),
+                  set.measures(),
+                  indexes.stream().map(rollups::get).toList(),
+                  indexes.indexOf(source),
+                  partIndex,
+                  partCount);
           for (int position = 0; position < sums.length; position++) {
             int index = indexes.get(position);
             differences[index] += index == source ? sums[position] : -sums[position];

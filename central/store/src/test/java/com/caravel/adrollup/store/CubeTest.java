@@ -2,7 +2,6 @@ package com.caravel.adrollup.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import com.caravel.adrollup.store.cube.RememberedPlans;
 
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
@@ -11,6 +10,7 @@ import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.store.cube.CubeFactory;
 import com.caravel.adrollup.store.cube.CubeLimits;
+import com.caravel.adrollup.store.cube.RememberedPlans;
 import com.caravel.adrollup.store.file.CorruptionListener;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.seal.SealWriter;
@@ -109,7 +109,9 @@ class CubeTest {
     List<SealedDay> days = new ArrayList<>();
     for (long levelMemoryBytes : List.of(Long.MAX_VALUE, 0L)) {
       CubeLimits limits = new CubeLimits(2, 1 << 24, levelMemoryBytes);
-      CubeFactory cubes = new CubeFactory(directory, limits, AdvertiserZones.UTC, new RememberedPlans(), 1, () -> {});
+      CubeFactory cubes =
+          new CubeFactory(
+              directory, limits, AdvertiserZones.UTC, new RememberedPlans(), 1, () -> {});
       days.add(SealWriter.writeDay(cubes, contents.partitions(), EVENT_COUNT));
     }
 

@@ -20,9 +20,6 @@ final class RandomEvents {
   static final long SPAN_MS = Duration.ofDays(3).toMillis();
   static final List<Long> ADVERTISERS = List.of(7L, 0L, Long.MAX_VALUE, 123_456_789_012L);
 
-  /** Whether cubes and rollups hold declared types and amounts. */
-  static final boolean ROLLUPS_HAVE_MEASURES = false;
-
   /** The first and last possible dimensions, with a gap between. The last has many values. */
   static final List<Dimension> DECLARED_DIMENSIONS =
       List.of(
@@ -41,7 +38,6 @@ final class RandomEvents {
   private final boolean hasExtremeAmounts;
   private final boolean hasSavedTimes;
   private boolean hasDeclaredValues;
-  private boolean hasDeclaredMeasures;
 
   RandomEvents(SplittableRandom random) {
     this(random, false);
@@ -55,10 +51,9 @@ final class RandomEvents {
     hasExtremeAmounts = random.nextInt(3) == 0;
   }
 
-  /** Gives later events declared dimensions, and with hasMeasures also types and amounts. */
-  RandomEvents declareFields(boolean hasMeasures) {
+  /** Gives later events declared dimensions, types and amounts. */
+  RandomEvents declareFields() {
     hasDeclaredValues = true;
-    hasDeclaredMeasures = hasMeasures;
     return this;
   }
 
@@ -134,19 +129,17 @@ final class RandomEvents {
           dimension,
           dimension.isNumeric() ? (Object) ((long) value << 40) : value == 0 ? "" : "é" + value);
     }
-    if (hasDeclaredMeasures) {
-      DECLARED_AMOUNTS.stream()
-          .limit(columnCount)
-          .forEach(
-              amount ->
-                  builder.setDeclaredAmount(amount, random.nextBoolean() ? createAmount() : 0));
-      if (random.nextBoolean()) {
-        // A copy may then differ from its original only in the high bits of its type.
-        builder.setType(
-            EventType.fromCode(
-                (event.type().getCode() + 4 * random.nextInt(4)) % EventType.MAX_COUNT
-                    | random.nextInt(8) / 7 * 3));
-      }
+
+    DECLARED_AMOUNTS.stream()
+        .limit(columnCount)
+        .forEach(
+            amount -> builder.setDeclaredAmount(amount, random.nextBoolean() ? createAmount() : 0));
+    if (random.nextBoolean()) {
+      // A copy may then differ from its original only in the high bits of its type.
+      builder.setType(
+          EventType.fromCode(
+              (event.type().getCode() + 4 * random.nextInt(4)) % EventType.MAX_COUNT
+                  | random.nextInt(8) / 7 * 3));
     }
     return builder.build();
   }

@@ -229,6 +229,30 @@ class RetentionTest {
         .countEvents();
   }
 
+  /** The expiry sums raw rows, and the purge sums its long-term rollups again. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void keepsDeclaredTypesAndAmountsInLongTermRollups(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    RandomEvents generator = new RandomEvents(random);
+    StoreFixture fixture = new StoreFixture(seed, StoreFixture.createSmallSettings(random));
+    List<Event> events = new ArrayList<>();
+    for (int offset = 0; offset < 8; offset++) {
+      List<Event> batch = (offset < 2 ? generator : generator.declareFields()).createEvents(300);
+      events.addAll(batch);
+      fixture.foldEvents(offset, batch);
+    }
+    for (Set<Long> purged : List.of(Set.<Long>of(), Set.of(PURGED_ADVERTISER))) {
+      fixture.await(
+          fixture.getStore().applyRetention(new Retention(RAW_FLOOR_MS, ROLLUP_FLOOR_MS, purged)));
+      fixture.await(fixture.getStore().compact());
+    }
+    fixture.restartAfterPowerCut();
+
+    assertRetained(
+        fixture, events.stream().filter(event -> event.advertiser() != PURGED_ADVERTISER).toList());
+  }
+
   private static void assertRetained(StoreFixture fixture, List<Event> events) {
     StoreModel model = new StoreModel(events);
     try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {

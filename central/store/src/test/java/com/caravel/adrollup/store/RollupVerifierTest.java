@@ -8,6 +8,7 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventBuilder;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.access.ShardStores;
@@ -20,6 +21,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class RollupVerifierTest {
+  private static final Measure DECLARED_AMOUNT = Measure.ofAmount(4);
+
   private final RollupVerifier verifier = new RollupVerifier(new SplittableRandom(1));
 
   @Test
@@ -32,6 +35,7 @@ class RollupVerifierTest {
         List.<UnaryOperator<EventBuilder>>of(
             event -> event.setCostMicros(6),
             event -> event.setRevenueMicros(1),
+            event -> event.setDeclaredAmount(DECLARED_AMOUNT, 3),
             event -> event.setCampaign(0))) {
       List<RollupSet.Cells> wrongTables =
           buildCube(change).rollups().stream()
@@ -56,7 +60,8 @@ class RollupVerifierTest {
     return verifier.findWrongRollups(
         new RollupSet(
             original.fileName(),
-            original.advertiser(), original.measures(),
+            original.advertiser(),
+            original.measures(),
             original.rawScans(),
             tables,
             original.structureCheck()));
@@ -80,6 +85,7 @@ class RollupVerifierTest {
               .setCampaign(index % 3)
               .setPublisher("p" + index % 37)
               .setCostMicros(5)
+              .setDeclaredAmount(DECLARED_AMOUNT, 2)
               .build());
     }
     events.add(change.apply(events.removeLast().toBuilder()).build());

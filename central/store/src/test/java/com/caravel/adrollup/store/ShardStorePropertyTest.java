@@ -44,7 +44,7 @@ class ShardStorePropertyTest {
     StoreFixture fixture = new StoreFixture(seed, StoreFixture.createSmallSettings(random));
     for (int step = 0; step < 20; step++) {
       if (step == declarationStep) {
-        events.declareFields(RandomEvents.ROLLUPS_HAVE_MEASURES);
+        events.declareFields();
       }
       try (StoreSnapshot earlierSnapshot = fixture.getStore().pinSnapshot()) {
         random

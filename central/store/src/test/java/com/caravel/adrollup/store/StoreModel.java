@@ -119,8 +119,7 @@ final class StoreModel {
     int[] rows = Arrays.copyOf(positions, scan.selectRows(buffers, startRow, rowCount, positions));
     List<List<Object>> keys = readKeys(scan, buffers, startRow, rowCount, rows, request);
     long[] values = new long[rowCount];
-    for (Measure measure :
-        scan.isRollup() && !RandomEvents.ROLLUPS_HAVE_MEASURES ? Measure.BUILT_IN : MEASURES) {
+    for (Measure measure : MEASURES) {
       int magnitudeBits = scan.readMeasure(buffers, measure, startRow, rowCount, values);
       int actualBits = 0;
       for (int row : rows) {

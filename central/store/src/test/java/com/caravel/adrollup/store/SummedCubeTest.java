@@ -1,7 +1,7 @@
 package com.caravel.adrollup.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.io.IOException;
+
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
@@ -18,6 +18,7 @@ import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.ManifestFile;
 import com.caravel.adrollup.store.version.Partition;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -41,14 +42,19 @@ class SummedCubeTest {
   @CsvSource({"1, 2400, 2", "2, 6000, 2", "3, 2400, 4", "4, 6000, 4"})
   void everyTierEqualsItsRawRows(int seed, String segmentRows, String minSectionRows) {
     SplittableRandom random = new SplittableRandom(seed);
-    StoreFixture fixture = new StoreFixture(seed, Settings.DEFAULTS
+    StoreFixture fixture =
+        new StoreFixture(
+            seed,
+            Settings.DEFAULTS
                 .with(StoreSettings.ROLLUP_MIN_ROWS.key(), minSectionRows)
                 .with(StoreSettings.SEGMENT_ROWS.key(), segmentRows));
     List<Event> events = new ArrayList<>();
     Set<String> verifiedFiles = new HashSet<>();
     for (int flush = 0; flush < FLUSH_COUNT; flush++) {
       if (flush == FLUSH_COUNT / 2) {
-        fixture.getStore().setAdvertiserZones((advertiser, _) -> advertiser == ADVERTISER ? 0 : 20_700_000);
+        fixture
+            .getStore()
+            .setAdvertiserZones((advertiser, _) -> advertiser == ADVERTISER ? 0 : 20_700_000);
       }
       List<Event> added = new ArrayList<>(createEvents(random, flush, 400, true));
       if (flush % 13 == 12) {
@@ -69,20 +75,34 @@ class SummedCubeTest {
 
   @Test
   void sumsTheCubesOfItsInputsUntilThePartitionHasGrownFarBeyondThem() throws IOException {
-    StoreFixture fixture = new StoreFixture(1, Settings.DEFAULTS.with(StoreSettings.SEGMENT_ROWS.key(), "4000"));
+    StoreFixture fixture =
+        new StoreFixture(1, Settings.DEFAULTS.with(StoreSettings.SEGMENT_ROWS.key(), "4000"));
     SplittableRandom random = new SplittableRandom(1);
     for (int flush = 0; flush < 30; flush++) {
       fixture.foldEvents(flush, createEvents(random, flush, 2000, false));
       fixture.await(fixture.getStore().flush());
     }
-    StoreDirectory directory = new StoreDirectory(fixture.getEnvironment(), CorruptionListener.NONE);
-    List<Segment> segments = Partition.listSegments(new ManifestFile(directory.getDisk()).readManifest().openFiles(directory).partitions());
-    CubeFactory cubes = new CubeFactory(directory, new CubeLimits(16, 1 << 24, 1 << 24), AdvertiserZones.UTC, new RememberedPlans(), 1, () -> {});
-    // Every input has the first segment's cube, so only a build that sums them differs from the rows.
+    StoreDirectory directory =
+        new StoreDirectory(fixture.getEnvironment(), CorruptionListener.NONE);
+    List<Segment> segments =
+        Partition.listSegments(
+            new ManifestFile(directory.getDisk()).readManifest().openFiles(directory).partitions());
+    CubeFactory cubes =
+        new CubeFactory(
+            directory,
+            new CubeLimits(16, 1 << 24, 1 << 24),
+            AdvertiserZones.UTC,
+            new RememberedPlans(),
+            1,
+            () -> {});
+    // Every input has the first segment's cube, so only a build that sums them differs from the
+    // rows.
     CubeFile firstCube = cubes.buildCube(segments.subList(0, 1));
-    List<CubeInput> inputs = segments.stream().map(segment -> new CubeInput(List.of(segment), firstCube)).toList();
+    List<CubeInput> inputs =
+        segments.stream().map(segment -> new CubeInput(List.of(segment), firstCube)).toList();
 
-    assertThat(sumCosts(cubes.buildCube(segments.subList(0, 4), inputs.subList(0, 4)), segments)).isEqualTo(4 * sumCosts(firstCube, segments));
+    assertThat(sumCosts(cubes.buildCube(segments.subList(0, 4), inputs.subList(0, 4)), segments))
+        .isEqualTo(4 * sumCosts(firstCube, segments));
     assertThat(sumCosts(cubes.buildCube(segments, inputs), segments))
         .isEqualTo(sumCosts(cubes.buildCube(segments), segments))
         .isNotEqualTo(segments.size() * sumCosts(firstCube, segments));
@@ -91,8 +111,15 @@ class SummedCubeTest {
   /** Returns the cost in the smallest table of the advertiser's impressions. */
   private static long sumCosts(CubeFile cube, List<Segment> segments) {
     ReadBuffers buffers = new ReadBuffers();
-    int sectionId = Sections.getLiveSection(segments.getFirst().getDictionary().findValueCode(Dimension.ADVERTISER, ADVERTISER));
-    Scan scan = Objects.requireNonNull(cube.findSection(buffers, sectionId, ADVERTISER)).listRollups().getFirst().scans().getFirst();
+    int sectionId =
+        Sections.getLiveSection(
+            segments.getFirst().getDictionary().findValueCode(Dimension.ADVERTISER, ADVERTISER));
+    Scan scan =
+        Objects.requireNonNull(cube.findSection(buffers, sectionId, ADVERTISER))
+            .listRollups()
+            .getFirst()
+            .scans()
+            .getFirst();
     long[] costs = new long[scan.getRowCount()];
     scan.readMeasure(buffers, Measure.COST_MICROS, 0, costs.length, costs);
     return Arrays.stream(costs).sum();
@@ -109,21 +136,40 @@ class SummedCubeTest {
     }
   }
 
-  /** Returns events of one second. Mixed ones have all types, many advertisers and sums that overflow. */
-  private static List<Event> createEvents(SplittableRandom random, int flush, int count, boolean isMixed) {
+  /**
+   * Returns events of one second. Mixed ones have all types, many advertisers, some declared
+   * amounts, and sums that overflow.
+   */
+  private static List<Event> createEvents(
+      SplittableRandom random, int flush, int count, boolean isMixed) {
     IntUnaryOperator skewed = bound -> (int) StrictMath.pow(bound, random.nextDouble());
-    return IntStream.range(0, count).mapToObj(index -> {
+    return IntStream.range(0, count)
+        .mapToObj(
+            index -> {
               int creative = skewed.applyAsInt(12);
-              return Event.builder(flush + "-" + index, DAY_START_MS + 899_000 + flush * 100L + random.nextInt(1000),
-                      isMixed ? EventType.fromCode(Math.max(0, random.nextInt(-20, 3))) : EventType.IMPRESSION,
+              return Event.builder(
+                      flush + "-" + index,
+                      DAY_START_MS + 899_000 + flush * 100L + random.nextInt(1000),
+                      isMixed
+                          ? EventType.fromCode(Math.max(0, random.nextInt(-20, flush < 10 ? 3 : 6)))
+                          : EventType.IMPRESSION,
                       isMixed && random.nextInt(3) == 0 ? skewed.applyAsInt(60) : ADVERTISER)
-                  .setCampaign(creative % 3).setCreative(creative)
+                  .setCampaign(creative % 3)
+                  .setCreative(creative)
                   .setPublisher("p" + skewed.applyAsInt(isMixed ? 20 + flush : 20))
                   .setCountry("A" + (char) ('A' + skewed.applyAsInt(4)))
                   .setDevice("d" + random.nextInt(2))
-                  .setCostMicros(isMixed && index == 0 && flush % 3 == 0 ? random.nextLong() : random.nextInt(1000))
+                  .setCostMicros(
+                      isMixed && index == 0 && flush % 3 == 0
+                          ? random.nextLong()
+                          : random.nextInt(1000))
                   .setRevenueMicros(isMixed && flush % 5 == 0 ? random.nextInt(3) : 0)
-                  .build().withSavedAtMs(DAY_START_MS + 1_000_000);
-            }).toList();
+                  .setDeclaredAmount(
+                      Measure.ofAmount(2 + flush % 2 * 15),
+                      isMixed && flush % 7 > 4 ? random.nextInt(-1, 9) : 0)
+                  .build()
+                  .withSavedAtMs(DAY_START_MS + 1_000_000);
+            })
+        .toList();
   }
 }

@@ -89,7 +89,10 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
     int triggerRowCount =
         Math.max(2 * getLargeSegmentRows(), maxSegmentRows / 2 / Math.max(1, denseGroups.size()));
     return selectFirst(
-            denseGroups, group -> selectSegmentMerge(group, DENSE_GROWTH_FACTOR, triggerRowCount).map(CompactionPolicy::omitInputsWithoutCube))
+            denseGroups,
+            group ->
+                selectSegmentMerge(group, DENSE_GROWTH_FACTOR, triggerRowCount)
+                    .map(CompactionPolicy::omitInputsWithoutCube))
         .or(() -> selectSegmentMerge(sparse, BUSY_GROWTH_FACTOR, maxSegmentRows))
         .or(
             () ->
@@ -109,7 +112,9 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
   /** Leaves the newest inputs for a later merge if the cube of the others is then only a sum. */
   private static CompactionJob omitInputsWithoutCube(CompactionJob job) {
     List<Partition> inputs = filterPartitions(job.inputs(), Partition::hasCube);
-    return job.kind() == CompactionJob.Kind.MERGE_SEGMENTS && inputs.size() > 1 ? new CompactionJob(inputs, job.kind()) : job;
+    return job.kind() == CompactionJob.Kind.MERGE_SEGMENTS && inputs.size() > 1
+        ? new CompactionJob(inputs, job.kind())
+        : job;
   }
 
   /**

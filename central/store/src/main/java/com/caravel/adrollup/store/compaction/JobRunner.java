@@ -1,12 +1,12 @@
 package com.caravel.adrollup.store.compaction;
 
-import com.caravel.adrollup.store.cube.CubeFile;
-import com.caravel.adrollup.store.cube.CubeInput;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.cube.CubeFactory;
+import com.caravel.adrollup.store.cube.CubeFile;
+import com.caravel.adrollup.store.cube.CubeInput;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.store.file.StoreDirectory;
@@ -40,7 +40,8 @@ public record JobRunner(
       return writer.finishPartitions(
           switch (job.kind()) {
             case MERGE_SEGMENTS, MERGE_SEGMENTS_ONLY -> mergeSegments(job, writer);
-            case BUILD_CUBE -> List.of(buildCube(job.inputs(), listCubeInputs(job.inputs()), writer));
+            case BUILD_CUBE ->
+                List.of(buildCube(job.inputs(), listCubeInputs(job.inputs()), writer));
             case PURGE -> purgePartition(job.inputs().getFirst(), writer);
             case EXPIRE_SEGMENTS -> expirePartitions(job.inputs(), writer);
             case DELETE_CUBES ->
@@ -58,19 +59,29 @@ public record JobRunner(
         job.inputs().getFirst(),
         writeMergedSegments(Partition.listSegments(job.inputs()), policy.maxSegmentRows(), writer),
         job.kind() == CompactionJob.Kind.MERGE_SEGMENTS,
-        job.inputs().stream().allMatch(this::keepsEvents) ? listCubeInputs(job.inputs()) : List.of(), writer); }
+        job.inputs().stream().allMatch(this::keepsEvents)
+            ? listCubeInputs(job.inputs())
+            : List.of(),
+        writer);
+  }
 
   /** Returns whether a merge leaves the events of each of input's sections as they are. */
   private boolean keepsEvents(Partition input) {
     ReadBuffers buffers = new ReadBuffers();
     return input.purgedCount() == retention.purgedAdvertisers().size()
-        && input.segments().stream().filter(segment -> segment.getMetadata().retractionCount() > 0)
+        && input.segments().stream()
+            .filter(segment -> segment.getMetadata().retractionCount() > 0)
             .flatMapToInt(segment -> segment.listSections(buffers))
             .allMatch(sectionId -> Sections.getEventWeight(sectionId) >= 0);
   }
 
   private static List<CubeInput> listCubeInputs(List<Partition> partitions) {
-    return partitions.stream().map(input -> new CubeInput(input.segments(), input.rollups() instanceof CubeFile cube ? cube : null)).toList();
+    return partitions.stream()
+        .map(
+            input ->
+                new CubeInput(
+                    input.segments(), input.rollups() instanceof CubeFile cube ? cube : null))
+        .toList();
   }
 
   private List<Partition> purgePartition(Partition input, PartitionWriter writer)
@@ -110,7 +121,11 @@ public record JobRunner(
 
   /** Returns one partition of segments, which have no purged rows, or none if there are none. */
   private List<Partition> createOutputs(
-      Partition input, List<Segment> segments, boolean withCube, List<CubeInput> cubeInputs, PartitionWriter writer)
+      Partition input,
+      List<Segment> segments,
+      boolean withCube,
+      List<CubeInput> cubeInputs,
+      PartitionWriter writer)
       throws IOException {
     if (segments.isEmpty()) {
       return List.of();
@@ -163,7 +178,9 @@ public record JobRunner(
     }
   }
 
-  private Partition buildCube(List<Partition> inputs, List<CubeInput> cubeInputs, PartitionWriter writer) throws IOException {
+  private Partition buildCube(
+      List<Partition> inputs, List<CubeInput> cubeInputs, PartitionWriter writer)
+      throws IOException {
     List<Segment> segments = Partition.listSegments(inputs);
     return inputs
         .getFirst()
@@ -228,6 +245,7 @@ public record JobRunner(
     return new RollupWriter(
         directory,
         inputs.getFirst().getDictionary(),
+        inputs.stream().flatMap(input -> input.getMeasures().stream()).toList(),
         Partition.findMinTimeMs(inputs),
         Partition.findMaxTimeMs(inputs),
         rollupMemoryBytes);

@@ -1,10 +1,10 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.store.file.IntArray;
+import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import com.caravel.adrollup.store.file.IntArray;
-import java.util.Arrays;
 
 /**
  * Gives batches the codes of a target cuboid, and keeps their rows in a box. Each translation of a
@@ -21,14 +21,22 @@ final class BoxSelector {
     this.target = target;
     this.box = box;
     targetTranslations = new IntArray[Cuboid.AXIS_COUNT];
-    Arrays.setAll(targetTranslations, axis -> hasOneCode(axis) ? IntArray.EMPTY : translations.findTranslation(axis, source.getLevel(axis), target.getLevel(axis)));
+    Arrays.setAll(
+        targetTranslations,
+        axis ->
+            hasOneCode(axis)
+                ? IntArray.EMPTY
+                : translations.findTranslation(axis, source.getLevel(axis), target.getLevel(axis)));
   }
 
   /** Returns a test that accepts at least the entries of the source that have rows in the box. */
   Predicate<IndexPage> createEntryFilter() {
     Predicate<IndexPage> filter = _ -> true;
     for (int axis = 0; axis < Cuboid.AXIS_COUNT; axis++) {
-      filter = box.isRestricted(axis) && !hasOneCode(axis) ? filter.and(createEntryFilter(axis)) : filter;
+      filter =
+          box.isRestricted(axis) && !hasOneCode(axis)
+              ? filter.and(createEntryFilter(axis))
+              : filter;
     }
     return filter;
   }
@@ -62,14 +70,18 @@ final class BoxSelector {
     IntArray translation = targetTranslations[axis];
     int low = box.getLow(axis);
     int high = box.getHigh(axis);
-    IntSummaryStatistics codes = (translation.getLength() == 0 ? IntStream.of(low, high)
-                : IntStream.range(0, translation.getLength()).filter(code -> translation.get(code) >= low && translation.get(code) <= high))
+    IntSummaryStatistics codes =
+        (translation.getLength() == 0
+                ? IntStream.of(low, high)
+                : IntStream.range(0, translation.getLength())
+                    .filter(code -> translation.get(code) >= low && translation.get(code) <= high))
             .summaryStatistics();
     return entry -> entry.getLow(axis) <= codes.getMax() && entry.getHigh(axis) >= codes.getMin();
   }
 
   private boolean hasOneCode(int axis) {
-    return axis != Cuboid.TIME_AXIS && translations.axes().get(axis).getCodeCount(target.getLevel(axis)) == 1;
+    return axis != Cuboid.TIME_AXIS
+        && translations.axes().get(axis).getCodeCount(target.getLevel(axis)) == 1;
   }
 
   private void translateAxis(CodeBatch batch, int axis, boolean isRaw) {

@@ -34,11 +34,17 @@ record BuildPlan(Cuboid cuboid, double rowCount, boolean isTemporary, List<Build
           .orElseThrow()
           .children
           .add(plan);
-      plans.add(plan); } }
+      plans.add(plan);
+    }
+  }
 
   /** Returns a copy in which all tables have factor times the rows. */
   BuildPlan scaleRowCounts(double factor) {
-    return new BuildPlan(cuboid, factor * rowCount, isTemporary, children.stream().map(child -> child.scaleRowCounts(factor)).toList());
+    return new BuildPlan(
+        cuboid,
+        factor * rowCount,
+        isTemporary,
+        children.stream().map(child -> child.scaleRowCounts(factor)).toList());
   }
 
   /** Adds tables whose children then read fewer rows than they cost. */

@@ -1,24 +1,24 @@
 package com.caravel.adrollup.store.cube;
 
-import com.caravel.adrollup.store.column.PackedColumn;
-import java.util.List;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.column.PackedColumn;
 import java.util.Arrays;
+import java.util.List;
 
 /** Up to 1,024 rows on their way into a table, in columns. Not thread-safe. */
 final class CodeBatch {
   static final int COUNT = 0;
-  
+
   static final int REVENUE = 2;
 
   /** The amounts that follow the count in measures, as in a {@link TreeFile}. */
   final List<Measure> amounts;
 
-final int[][] codes;
+  final int[][] codes;
   final long[][] measures;
   final int[] types;
   int size;
@@ -27,7 +27,9 @@ final int[][] codes;
   /** Has a bit for each measure that is read and moved. The others stay 0. */
   private final int measureMask;
 
-  CodeBatch(long maxRowCount, List<Measure> amounts) { this(maxRowCount, amounts, -1); }
+  CodeBatch(long maxRowCount, List<Measure> amounts) {
+    this(maxRowCount, amounts, -1);
+  }
 
   CodeBatch(long maxRowCount, List<Measure> amounts, int measureMask) {
     this.amounts = amounts;
@@ -65,7 +67,9 @@ final int[][] codes;
       scan.readTypeCodes(buffers, row, count, types);
       Arrays.fill(measures[COUNT], 0, count, 1);
       for (int measure = 1; measure < measures.length; measure++) {
-        if (hasMeasure(measure)) { scan.readMeasure(buffers, amounts.get(measure - 1), row, count, measures[measure]); }
+        if (hasMeasure(measure)) {
+          scan.readMeasure(buffers, amounts.get(measure - 1), row, count, measures[measure]);
+        }
       }
       size = count;
       action.run();
@@ -102,7 +106,9 @@ final int[][] codes;
   }
 
   /** Keeps the raw rows of typeCode. */
-  void retainType(int typeCode) { retainPositions(findRows(typeCode, positions)); }
+  void retainType(int typeCode) {
+    retainPositions(findRows(typeCode, positions));
+  }
 
   /** Keeps the rows in box. */
   void retainRows(Box box) {
@@ -119,7 +125,9 @@ final int[][] codes;
     }
   }
 
-  private boolean hasMeasure(int measure) { return (measureMask & (1 << measure)) != 0; }
+  private boolean hasMeasure(int measure) {
+    return (measureMask & (1 << measure)) != 0;
+  }
 
   /** Removes the rows whose elements of positions are negative. */
   private void removeOutliers() {
@@ -130,10 +138,10 @@ final int[][] codes;
       keptCount += ~sign >>> (Integer.SIZE - 1);
     }
     retainPositions(keptCount);
-}
+  }
 
- private void retainPositions(int keptCount) {
-if (keptCount < size) {
+  private void retainPositions(int keptCount) {
+    if (keptCount < size) {
       size = keptCount;
       compactColumns();
     }
@@ -143,12 +151,16 @@ if (keptCount < size) {
     int count = size;
     int[] sources = positions;
     for (int[] column : codes) {
-      for (int row = 0; row < count; row++) { column[row] = column[sources[row]]; }
+      for (int row = 0; row < count; row++) {
+        column[row] = column[sources[row]];
+      }
     }
     for (int measure = 0; measure < measures.length; measure++) {
       if (hasMeasure(measure)) {
         long[] column = measures[measure];
-        for (int row = 0; row < count; row++) { column[row] = column[sources[row]]; }
+        for (int row = 0; row < count; row++) {
+          column[row] = column[sources[row]];
+        }
       }
     }
   }

@@ -1,14 +1,12 @@
 package com.caravel.adrollup.store.cube;
 
-import com.caravel.adrollup.model.event.Measure;
-import com.caravel.adrollup.store.column.PackedColumn;
-import java.util.stream.Stream;
 import com.caravel.adrollup.model.event.DimensionGroup;
-import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.column.ByteSource;
+import com.caravel.adrollup.store.column.PackedColumn;
 import com.caravel.adrollup.store.column.TableLocation;
 import com.caravel.adrollup.store.column.TableWriter;
 import com.caravel.adrollup.store.dictionary.Dictionary;
@@ -16,7 +14,6 @@ import com.caravel.adrollup.store.file.DataFileWriter;
 import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.SpillArena;
 import com.caravel.adrollup.store.file.StoreDirectory;
-import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.segment.TableScan;
 import java.io.Closeable;
@@ -28,14 +25,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the {@link CubeFile} of some segments, on several threads and in bounded memory. It sums the
- * tables of earlier cubes where it can, and reads raw rows otherwise.
+ * Writes the {@link CubeFile} of some segments, on several threads and in bounded memory. It sums
+ * the tables of earlier cubes where it can, and reads raw rows otherwise.
  */
 final class CubeBuilder implements Closeable {
   static final int MAX_SAMPLE_ROWS = 1 << 20;
@@ -52,7 +49,9 @@ final class CubeBuilder implements Closeable {
    */
   private static final int MAX_SUMMED_GROWTH = 24;
 
-  /** A summed section samples one row in this many, and any other large one in four times as many. */
+  /**
+   * A summed section samples one row in this many, and any other large one in four times as many.
+   */
   private static final int ROWS_PER_SAMPLE = 64;
 
   private static final int MIN_SUMMED_SAMPLE_ROWS = 2048;
@@ -66,7 +65,7 @@ final class CubeBuilder implements Closeable {
   private final DataFileWriter file;
   private final List<Segment> segments;
   private final RememberedPlans plans;
-  private final List<Measure> amounts = TreeFile.BUILT_IN_AMOUNTS;
+  private final List<Measure> amounts;
 
   /** The inputs whose cubes are summed, which are none if all rows are read. */
   private final List<CubeInput> inputs;
@@ -88,11 +87,23 @@ final class CubeBuilder implements Closeable {
 
   private record Task(long rowCount, Action action) {}
 
-  CubeBuilder(CubeFactory factory, SpillArena arena, DataFileWriter file, List<Segment> segments, List<CubeInput> candidates) {
+  CubeBuilder(
+      CubeFactory factory,
+      SpillArena arena,
+      DataFileWriter file,
+      List<Segment> segments,
+      List<CubeInput> candidates) {
     storeDirectory = factory.directory();
     limits = factory.limits();
     tasks = factory.createTasks();
     plans = factory.plans();
+    amounts =
+        segments.stream()
+            .flatMap(segment -> segment.getMeasures().stream())
+            .filter(measure -> !measure.isCount())
+            .distinct()
+            .sorted()
+            .toList();
     this.arena = arena;
     this.file = file;
     this.segments = segments;
@@ -109,15 +120,23 @@ final class CubeBuilder implements Closeable {
             && Math.max(segments.size(), rowCount / limits.getMinBaseRows())
                 >= MIN_SCATTERED_SEGMENT_COUNT;
     spanClass = PackedColumn.getWidth((timesMs.getMax() - timesMs.getMin()) / TimeCells.QUARTER_MS);
-    double meanPlannedRowCount = candidates.stream().mapToDouble(input -> (double) input.getPlannedRowCount() * input.countRows() / rowCount).sum();
+    double meanPlannedRowCount =
+        candidates.stream()
+            .mapToDouble(
+                input -> (double) input.getPlannedRowCount() * input.countRows() / rowCount)
+            .sum();
     boolean isSummed = !spansMostOfDay && rowCount <= MAX_SUMMED_GROWTH * meanPlannedRowCount;
     inputs = isSummed ? candidates : List.of();
     plannedRowCount = isSummed ? (long) Math.ceil(meanPlannedRowCount) : 0;
   }
 
-  RememberedPlans getPlans() { return plans; }
+  RememberedPlans getPlans() {
+    return plans;
+  }
 
-  int getSpanClass() { return spanClass; }
+  int getSpanClass() {
+    return spanClass;
+  }
 
   CubeLimits getLimits() {
     return limits;
@@ -169,7 +188,7 @@ final class CubeBuilder implements Closeable {
   CubeFile.Metadata writeBody(AdvertiserZones zones) throws IOException {
     List<SectionInput> sections = listSections(zones);
     findSummedParts(sections);
-List<LevelCodes> axes = numberValues(sections);
+    List<LevelCodes> axes = numberValues(sections);
     for (SectionInput section : sections) {
       addTask(
           section.rowCount,
@@ -187,38 +206,54 @@ List<LevelCodes> axes = numberValues(sections);
     return new CubeFile.Metadata(
         dayStartMs,
         isScattered(),
-        TableWriter.writeRows(file, CubeFile.DIRECTORY_COLUMN_COUNT, directory), levels, amounts, plannedRowCount);
+        TableWriter.writeRows(file, CubeFile.DIRECTORY_COLUMN_COUNT, directory),
+        levels,
+        amounts,
+        plannedRowCount);
   }
 
   private List<SectionInput> listSections(AdvertiserZones zones) {
     List<SectionInput> sections = new ArrayList<>();
- new CubeInput(segments, null).listScans().forEach(
-        (sectionId, scans) -> {
-          long offsetMs =
-              zones.getOffsetMs(
-                  scans.getFirst().getAdvertiser(), dayStartMs + Grain.DAY.getWidthMs() / 2);
-          sections.add(
-              new SectionInput(
-                  sectionId,
-                  scans,
-                  Math.floorMod(-offsetMs / TimeCells.QUARTER_MS, TimeCells.QUARTER_COUNT), amounts));
-        });
+    new CubeInput(segments, null)
+        .listScans()
+        .forEach(
+            (sectionId, scans) -> {
+              long offsetMs =
+                  zones.getOffsetMs(
+                      scans.getFirst().getAdvertiser(), dayStartMs + Grain.DAY.getWidthMs() / 2);
+              sections.add(
+                  new SectionInput(
+                      sectionId,
+                      scans,
+                      Math.floorMod(-offsetMs / TimeCells.QUARTER_MS, TimeCells.QUARTER_COUNT),
+                      amounts));
+            });
     sections.removeIf(section -> section.rowCount < limits.minSectionRows() && !isScattered());
     return sections;
   }
 
   private void findSummedParts(List<SectionInput> sections) {
-    List<Map<Integer, List<TableScan>>> scansByInput = inputs.stream().map(CubeInput::listScans).toList();
+    List<Map<Integer, List<TableScan>>> scansByInput =
+        inputs.stream().map(CubeInput::listScans).toList();
     List<ReadBuffers> buffers = Stream.generate(ReadBuffers::new).limit(inputs.size()).toList();
     for (SectionInput section : sections) {
       SummedSection summed = new SummedSection(new ArrayList<>(), new ArrayList<>());
       for (int index = 0; index < inputs.size(); index++) {
         CubeFile cube = inputs.get(index).cube();
         List<TableScan> scans = scansByInput.get(index).getOrDefault(section.sectionId, List.of());
-        SummedSection.Part part = cube == null || scans.isEmpty() ? null : SummedSection.Part.find(cube, buffers.get(index), section, scans);
-        if (part == null) { summed.rawScans().addAll(scans); } else { summed.parts().add(part); }
+        SummedSection.Part part =
+            cube == null || scans.isEmpty()
+                ? null
+                : SummedSection.Part.find(cube, buffers.get(index), section, scans);
+        if (part == null) {
+          summed.rawScans().addAll(scans);
+        } else {
+          summed.parts().add(part);
+        }
       }
-      if (summed.isSufficient(section.rowCount, limits)) { section.sumParts(summed); }
+      if (summed.isSufficient(section.rowCount, limits)) {
+        section.sumParts(summed);
+      }
     }
   }
 
@@ -231,10 +266,16 @@ List<LevelCodes> axes = numberValues(sections);
             .toArray(CodeSet[]::new);
     for (CubeInput input : inputs) {
       CubeFile cube = input.cube();
-      if (cube != null) { addTask(input.countRows(), () -> collectTuples(cube, usedTuples)); }
+      if (cube != null) {
+        addTask(input.countRows(), () -> collectTuples(cube, usedTuples));
+      }
     }
     for (SectionInput section : sections) {
-      int scansPerTask = Math.clamp((long) section.scans.size() * MAX_SAMPLE_ROWS / section.rowCount, 1, section.scans.size());
+      int scansPerTask =
+          Math.clamp(
+              (long) section.scans.size() * MAX_SAMPLE_ROWS / section.rowCount,
+              1,
+              section.scans.size());
       section.listUncountedScans().stream()
           .gather(Gatherers.windowFixed(scansPerTask))
           .forEach(
@@ -254,14 +295,14 @@ List<LevelCodes> axes = numberValues(sections);
     for (int axis = 0; axis < usedTuples.length; axis++) {
       Level level = cube.getLevel(axis, Cuboid.BASE.getLevel(axis));
       for (int start = 0; start < level.getCodeCount(); start += LevelCodes.BATCH_SIZE) {
-        int[] tuples = level.readTuples(start, Math.min(level.getCodeCount(), start + LevelCodes.BATCH_SIZE));
+        int[] tuples =
+            level.readTuples(start, Math.min(level.getCodeCount(), start + LevelCodes.BATCH_SIZE));
         usedTuples[axis].addCodes(tuples, tuples.length);
       }
     }
   }
 
-  private void inspectScans(
-      SectionInput section, List<TableScan> scans, CodeSet[] usedTuples) {
+  private void inspectScans(SectionInput section, List<TableScan> scans, CodeSet[] usedTuples) {
     ReadBuffers buffers = new ReadBuffers();
     CodeBatch batch = new CodeBatch(section.rowCount, amounts);
     for (TableScan scan : scans) {
@@ -281,17 +322,23 @@ List<LevelCodes> axes = numberValues(sections);
 
   private void startSection(SectionInput section, Translations translations) throws IOException {
     for (var sample : section.sampleRows(getSampleCount(section), translations).entrySet()) {
-      new TableBuilder(this, section, sample.getKey(), translations, sample.getValue()).buildTables();
+      new TableBuilder(this, section, sample.getKey(), translations, sample.getValue())
+          .buildTables();
     }
   }
 
   private long getSampleCount(SectionInput section) {
     if (section.getSummed() != null) {
-      return section.rowCount < limits.getMinParentRows() ? 0
-          : Math.min(section.rowCount / 2, Math.clamp(section.rowCount / ROWS_PER_SAMPLE, MIN_SUMMED_SAMPLE_ROWS, MAX_SAMPLE_ROWS / 4));
+      return section.rowCount < limits.getMinParentRows()
+          ? 0
+          : Math.min(
+              section.rowCount / 2,
+              Math.clamp(
+                  section.rowCount / ROWS_PER_SAMPLE, MIN_SUMMED_SAMPLE_ROWS, MAX_SAMPLE_ROWS / 4));
     }
     RowLayout widestLayout = new RowLayout(amounts, (2 << amounts.size()) - 1);
-    return section.rowCount <= limits.getMaxTaskRows(widestLayout) / 2 ? section.rowCount
+    return section.rowCount <= limits.getMaxTaskRows(widestLayout) / 2
+        ? section.rowCount
         : Math.clamp(section.rowCount / (4 * ROWS_PER_SAMPLE), 64, MAX_SAMPLE_ROWS);
   }
 

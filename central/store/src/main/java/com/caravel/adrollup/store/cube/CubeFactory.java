@@ -1,7 +1,7 @@
 package com.caravel.adrollup.store.cube;
 
-import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.AdvertiserZones;
+import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.DataFileWriter;
 import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.SpillArena;
@@ -20,17 +20,25 @@ import java.util.List;
 public record CubeFactory(
     StoreDirectory directory,
     CubeLimits limits,
-    AdvertiserZones zones, RememberedPlans plans, int threadCount,
+    AdvertiserZones zones,
+    RememberedPlans plans,
+    int threadCount,
     Runnable cancellationCheck) {
   public ParallelTasks createTasks() {
     return new ParallelTasks(directory.environment().loop(), threadCount, cancellationCheck);
   }
 
-  /** Returns a factory for the cube of a sealed day, which depends on its rows alone. It also runs furtherCheck between tasks. */
+  /**
+   * Returns a factory for the cube of a sealed day, which depends on its rows alone. It also runs
+   * furtherCheck between tasks.
+   */
   public CubeFactory forSealedDay(Runnable furtherCheck) {
     return new CubeFactory(
         directory.withContentHashes(),
-        limits, zones, new RememberedPlans(), threadCount,
+        limits,
+        zones,
+        new RememberedPlans(),
+        threadCount,
         () -> {
           cancellationCheck.run();
           furtherCheck.run();
@@ -40,7 +48,9 @@ public record CubeFactory(
   /**
    * Writes, syncs and opens the cube of segments, which share a UTC day and a dictionary. Blocks.
    */
-  public CubeFile buildCube(List<Segment> segments) throws IOException { return buildCube(segments, List.of()); }
+  public CubeFile buildCube(List<Segment> segments) throws IOException {
+    return buildCube(segments, List.of());
+  }
 
   /**
    * Works like the other overload, and may sum the cubes of inputs.
@@ -50,8 +60,7 @@ public record CubeFactory(
   public CubeFile buildCube(List<Segment> segments, List<CubeInput> inputs) throws IOException {
     try (DataFileWriter file = new DataFileWriter(directory, CubeFile.EXTENSION);
         SpillArena arena = new SpillArena(directory, limits.levelMemoryBytes());
-        CubeBuilder builder =
-            new CubeBuilder(this, arena, file, segments, inputs)) {
+        CubeBuilder builder = new CubeBuilder(this, arena, file, segments, inputs)) {
       return CubeFile.open(
           directory,
           file.finishFile(builder.writeBody(zones), DataFile.MAX_FORMAT_VERSION),

@@ -1,8 +1,7 @@
 package com.caravel.adrollup.store.cube;
 
-import com.caravel.adrollup.model.event.Measure;
-import java.util.Objects;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +38,18 @@ public final class CubeFile implements SummaryFile {
   /**
    * The footer. The levels are listed by axis.
    *
-   * @param amounts those of the {@link TreeFile}; null before format version 6, which has the built-in ones
-   * @param plannedRowCount if the file sums other cubes, the mean row count of those that were built
-   *     from raw rows, and otherwise 0
+   * @param amounts those of the {@link TreeFile}; null before format version 6, which has the
+   *     built-in ones
+   * @param plannedRowCount if the file sums other cubes, the mean row count of those that were
+   *     built from raw rows, and otherwise 0
    */
-  record Metadata(long dayStartMs, boolean hasAllSections, TableLocation directory, List<List<TableLocation>> levels, @Nullable List<Measure> amounts, long plannedRowCount) {}
+  record Metadata(
+      long dayStartMs,
+      boolean hasAllSections,
+      TableLocation directory,
+      List<List<TableLocation>> levels,
+      @Nullable List<Measure> amounts,
+      long plannedRowCount) {}
 
   /** Larger cubes are mostly base tables, of which queries read little. */
   private static final long MAX_HOT_BYTES = 64 << 20;
@@ -58,7 +65,10 @@ public final class CubeFile implements SummaryFile {
       DataFile file, Metadata metadata, Dictionary stored, @Nullable Translation translation) {
     this.file = file;
     this.metadata = metadata;
- trees = new TreeFile(file.getSource(), Objects.requireNonNullElse(metadata.amounts(), TreeFile.BUILT_IN_AMOUNTS));
+    trees =
+        new TreeFile(
+            file.getSource(),
+            Objects.requireNonNullElse(metadata.amounts(), TreeFile.BUILT_IN_AMOUNTS));
     dictionary = translation == null ? stored : translation.getTarget();
     directory = Table.openDirectory(file.getSource(), metadata.directory());
     boolean isOrdered = translation == null ? stored.isOrdered() : translation.isOrdered();
@@ -148,9 +158,13 @@ public final class CubeFile implements SummaryFile {
     return metadata.hasAllSections();
   }
 
-  TreeFile getTrees() { return trees; }
+  TreeFile getTrees() {
+    return trees;
+  }
 
-  long getPlannedRowCount() { return metadata.plannedRowCount(); }
+  long getPlannedRowCount() {
+    return metadata.plannedRowCount();
+  }
 
   StoreDictionary getDictionary() {
     return dictionary;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+
 /** Segments whose rows a new cube covers, and the cube of exactly those rows, if they have one. */
 public record CubeInput(List<Segment> segments, @Nullable CubeFile cube) {
   long countRows() {
@@ -17,7 +18,9 @@ public record CubeInput(List<Segment> segments, @Nullable CubeFile cube) {
 
   /** Returns the size of the partitions from whose raw rows the cube's tables were chosen. */
   long getPlannedRowCount() {
-    return cube == null ? 0 : cube.getPlannedRowCount() > 0 ? cube.getPlannedRowCount() : countRows();
+    return cube == null
+        ? 0
+        : cube.getPlannedRowCount() > 0 ? cube.getPlannedRowCount() : countRows();
   }
 
   /** Returns the raw rows of each section that reports count, by its id. */
@@ -25,8 +28,14 @@ public record CubeInput(List<Segment> segments, @Nullable CubeFile cube) {
     Map<Integer, List<TableScan>> scansBySection = new TreeMap<>();
     ReadBuffers buffers = new ReadBuffers();
     for (Segment segment : segments) {
-      for (int sectionId : segment.listSections(buffers).filter(id -> Sections.getEventWeight(id) != 0).toArray()) {
-        segment.addScan(buffers, sectionId, Sections.getAdvertiser(segment.getDictionary(), sectionId), Long.MIN_VALUE, Long.MAX_VALUE,
+      for (int sectionId :
+          segment.listSections(buffers).filter(id -> Sections.getEventWeight(id) != 0).toArray()) {
+        segment.addScan(
+            buffers,
+            sectionId,
+            Sections.getAdvertiser(segment.getDictionary(), sectionId),
+            Long.MIN_VALUE,
+            Long.MAX_VALUE,
             scansBySection.computeIfAbsent(sectionId, _ -> new ArrayList<>()));
       }
     }

@@ -2,7 +2,6 @@ package com.caravel.adrollup.store.cube;
 
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
-import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.store.ReadBuffers;

@@ -4,10 +4,10 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rows of a table on the heap. A row is two words of codes, each below 2^28, and the measures of its layout. Not thread-safe.
+ * Rows of a table on the heap. A row is two words of codes, each below 2^28, and the measures of
+ * its layout. Not thread-safe.
  */
 final class CubeRows {
-  
 
   static final int MAX_CODE_COUNT = 1 << 28;
   private static final int KEY_WORD_COUNT = 2;
@@ -19,13 +19,13 @@ final class CubeRows {
   private static final double MAX_UNCHECKED_MAGNITUDE = 0x1p62;
 
   private static final int MIN_STRIDE = KEY_WORD_COUNT + 2;
-private static final int[] WORDS = {0, 0, 1, 1, 0};
+  private static final int[] WORDS = {0, 0, 1, 1, 0};
   private static final int[] SHIFTS = {28, 0, 28, 0, 56};
 
   private final RowLayout layout;
- private final int[] measures;
- private final int stride;
-private long[] words;
+  private final int[] measures;
+  private final int stride;
+  private long[] words;
   private int size;
 
   /** The hash table of {@link #sumRows}. A slot is a row's offset plus 1, or 0. */
@@ -51,10 +51,14 @@ private long[] words;
     words = new long[Math.toIntExact(stride * (expectedRowCount + 1))];
   }
 
-  RowLayout getLayout() { return layout; }
+  RowLayout getLayout() {
+    return layout;
+  }
 
   /** Returns the heap of a row, its slots, and its encoded form. */
-  static int getBytesPerRow(RowLayout layout) { return 42 + 10 * Integer.bitCount(layout.measureMask()); }
+  static int getBytesPerRow(RowLayout layout) {
+    return 42 + 10 * Integer.bitCount(layout.measureMask());
+  }
 
   int size() {
     return size;
@@ -65,9 +69,9 @@ private long[] words;
   }
 
   void clear() {
- Arrays.fill(words, 0, size * stride, 0);
- size = 0;
- magnitudeBound = 0;
+    Arrays.fill(words, 0, size * stride, 0);
+    size = 0;
+    magnitudeBound = 0;
     slots = new int[0];
   }
 
@@ -78,8 +82,10 @@ private long[] words;
 
   /** Appends the rows of batch at the first count of positions. */
   void appendRows(CodeBatch batch, int[] positions, int count) {
-    if (count == 0) { return; }
-ensureCapacity(size + count);
+    if (count == 0) {
+      return;
+    }
+    ensureCapacity(size + count);
     packKeys(batch);
     long[] rows = words;
     for (int index = 0, offset = size * stride; index < count; index++, offset += stride) {
@@ -148,7 +154,9 @@ ensureCapacity(size + count);
         target[row] = (int) (words[offset] >>> shift) & (MAX_CODE_COUNT - 1);
       }
     }
-    for (int measure = 0; measure < measures.length; measure++) { long[] target = batch.measures[measures[measure]]; for (int row = 0, offset = start * stride + KEY_WORD_COUNT + measure;
+    for (int measure = 0; measure < measures.length; measure++) {
+      long[] target = batch.measures[measures[measure]];
+      for (int row = 0, offset = start * stride + KEY_WORD_COUNT + measure;
           row < end - start;
           row++, offset += stride) {
         target[row] = words[offset];
@@ -202,8 +210,12 @@ ensureCapacity(size + count);
     for (int offset = middle; offset < end * stride; offset += stride) {
       int advance = (int) (((rows[offset + word] & mask) - pivot) >> (Long.SIZE - 1)) & stride;
       // Every row has four words, and most have no more.
-      for (int index = 0; index < MIN_STRIDE; index++) { swapWords(rows, offset + index, middle + index); }
-      for (int index = MIN_STRIDE; index < stride; index++) { swapWords(rows, offset + index, middle + index); }
+      for (int index = 0; index < MIN_STRIDE; index++) {
+        swapWords(rows, offset + index, middle + index);
+      }
+      for (int index = MIN_STRIDE; index < stride; index++) {
+        swapWords(rows, offset + index, middle + index);
+      }
       middle += advance;
     }
     return middle / stride;
@@ -226,11 +238,15 @@ ensureCapacity(size + count);
     packCodes(codes[2], codes[3], batch.size, secondWords);
     long[] keys = firstWords;
     int[] cells = codes[Cuboid.TIME_AXIS];
-    for (int row = 0, count = batch.size; row < count; row++) { keys[row] |= (long) cells[row] << 56; }
+    for (int row = 0, count = batch.size; row < count; row++) {
+      keys[row] |= (long) cells[row] << 56;
+    }
   }
 
   private static void packCodes(int[] highCodes, int[] lowCodes, int count, long[] target) {
-    for (int row = 0; row < count; row++) { target[row] = ((long) highCodes[row] << 28) | lowCodes[row]; }
+    for (int row = 0; row < count; row++) {
+      target[row] = ((long) highCodes[row] << 28) | lowCodes[row];
+    }
   }
 
   private void findFirstSlots(int count) {
@@ -238,11 +254,15 @@ ensureCapacity(size + count);
     long[] second = secondWords;
     int[] firstSlots = targets;
     int mask = slots.length - 1;
-    for (int row = 0; row < count; row++) { firstSlots[row] = hashCodes(first[row], second[row]) & mask; }
+    for (int row = 0; row < count; row++) {
+      firstSlots[row] = hashCodes(first[row], second[row]) & mask;
+    }
     if (slots.length > MAX_CACHED_SLOT_COUNT) {
       // Without branches, the cache misses of this loop overlap.
       long bits = 0;
-      for (int row = 0; row < count; row++) { bits ^= words[Math.max(0, slots[firstSlots[row]] - 1)]; }
+      for (int row = 0; row < count; row++) {
+        bits ^= words[Math.max(0, slots[firstSlots[row]] - 1)];
+      }
       prefetchedBits = bits;
     }
   }
@@ -253,7 +273,9 @@ ensureCapacity(size + count);
     int count = batch.size;
     for (int measure : measures) {
       long[] values = batch.measures[measure];
-      for (int row = 0; row < count; row++) { bits |= values[row] ^ (values[row] >> (Long.SIZE - 1)); }
+      for (int row = 0; row < count; row++) {
+        bits |= values[row] ^ (values[row] >> (Long.SIZE - 1));
+      }
     }
     magnitudeBound += ((double) bits + 1) * count;
     return magnitudeBound < MAX_UNCHECKED_MAGNITUDE;
@@ -271,7 +293,9 @@ ensureCapacity(size + count);
   /** Returns the first slot from firstSlot on that is empty or has the key. */
   private int findSlot(int firstSlot, long first, long second) {
     int slot = firstSlot;
-    for (int value = slots[slot]; value != 0 && ((words[value - 1] ^ first) | (words[value] ^ second)) != 0; value = slots[slot]) {
+    for (int value = slots[slot];
+        value != 0 && ((words[value - 1] ^ first) | (words[value] ^ second)) != 0;
+        value = slots[slot]) {
       slot = (slot + 1) & (slots.length - 1);
     }
     return slot;
@@ -302,7 +326,9 @@ ensureCapacity(size + count);
     for (int measure = 0; measure < measures.length; measure++) {
       long[] values = batch.measures[measures[measure]];
       int word = KEY_WORD_COUNT + measure;
-      for (int row = start; row < end; row++) { rows[offsets[row] + word] += values[row]; }
+      for (int row = start; row < end; row++) {
+        rows[offsets[row] + word] += values[row];
+      }
     }
   }
 

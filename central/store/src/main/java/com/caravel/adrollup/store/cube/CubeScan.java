@@ -5,7 +5,6 @@ import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.StoreDictionary;
-import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.column.CacheSampler;
 import com.caravel.adrollup.store.row.Sections;
 import java.util.ArrayList;
@@ -82,7 +81,8 @@ final class CubeScan implements Scan {
     return scans;
   }
 
-  TreeFile getFile() { return file;
+  TreeFile getFile() {
+    return file;
   }
 
   Stripe getStripe(int index) {
@@ -179,10 +179,11 @@ final class CubeScan implements Scan {
   public void announceRead(ReadBuffers buffers, int startRow, int endRow) {
     for (int index = findStripe(startRow); startRows[index] < endRow; index++) {
       Stripe stripe = stripes.get(index);
-      file.bytes().prefetchBytes(
-          stripe.pageOffset(),
-          stripe.pageOffset() + file.getPageBytes(stripe.leafCount()),
-          CacheSampler.CUBES);
+      file.bytes()
+          .prefetchBytes(
+              stripe.pageOffset(),
+              stripe.pageOffset() + file.getPageBytes(stripe.leafCount()),
+              CacheSampler.CUBES);
     }
   }
 
@@ -306,13 +307,15 @@ final class CubeScan implements Scan {
       int rowCount,
       long[] target) {
     int column =
-        measure.isCount() ? (measure.getTypeCode() == table.typeCode() ? CodeBatch.COUNT : -1) : file.findAmount(measure);
+        measure.isCount()
+            ? (measure.getTypeCode() == table.typeCode() ? CodeBatch.COUNT : -1)
+            : file.findAmount(measure);
     if (column < 0) {
       Arrays.fill(target, 0, rowCount, 0);
       return 0;
     }
     LeafReader leaf = LeafReader.of(buffers);
-    
+
     return leaf.readMeasure(column, leaf.seekRow(this, startRow), positions, rowCount, target);
   }
 

@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.cube;
 
 import java.util.ArrayList;
 import java.util.List;
+
 /**
  * The sums of a section's events of one type, by the levels of cuboid. Several rows may have the
  * same codes.

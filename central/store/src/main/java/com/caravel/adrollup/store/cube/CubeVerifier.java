@@ -1,15 +1,14 @@
 package com.caravel.adrollup.store.cube;
 
-import com.caravel.adrollup.model.event.Measure;
-import java.util.BitSet;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.StoreDictionary;
 import com.caravel.adrollup.store.column.PackedColumn;
-import com.caravel.adrollup.store.segment.TableScan;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -80,7 +79,11 @@ public record CubeVerifier(CubeFile cube) {
   private long computeProperties(List<Scan> rawScans) {
     long properties = 0;
     ReadBuffers buffers = new ReadBuffers();
-    int[] types = new int[Math.min(Scan.MAX_BATCH_ROW_COUNT, rawScans.stream().mapToInt(Scan::getRowCount).max().orElse(0))];
+    int[] types =
+        new int
+            [Math.min(
+                Scan.MAX_BATCH_ROW_COUNT,
+                rawScans.stream().mapToInt(Scan::getRowCount).max().orElse(0))];
     long[] values = new long[types.length];
     for (Scan scan : rawScans) {
       for (int start = 0, count; start < scan.getRowCount(); start += count) {
@@ -88,12 +91,16 @@ public record CubeVerifier(CubeFile cube) {
         scan.readTypeCodes(buffers, start, count, types);
         scan.readMeasure(buffers, Measure.REVENUE_MICROS, start, count, values);
         for (int row = 0; row < count; row++) {
-          properties |= CubeSection.getEventBit(types[row]) | (values[row] == 0 ? 0 : CubeSection.getRevenueBit(types[row]));
+          properties |=
+              CubeSection.getEventBit(types[row])
+                  | (values[row] == 0 ? 0 : CubeSection.getRevenueBit(types[row]));
         }
         long signBits = 0;
         for (Measure amount : cube.getTrees().amounts()) {
           scan.readMeasure(buffers, amount, start, count, values);
-          for (int row = 0; row < count; row++) { signBits |= values[row]; }
+          for (int row = 0; row < count; row++) {
+            signBits |= values[row];
+          }
         }
         properties |= signBits < 0 ? CubeSection.NEGATIVE_AMOUNT_BIT : 0;
       }
@@ -151,14 +158,22 @@ public record CubeVerifier(CubeFile cube) {
       dictionary.projectCodes(dimension, tuples, tuples.length, codes);
       int textCode = -1;
       byte[] text = {};
-      for (int index = undecided.nextSetBit(0); index >= 0; index = undecided.nextSetBit(index + 1)) {
-        if (codes[index - 1] == codes[index]) { continue; }
+      for (int index = undecided.nextSetBit(0);
+          index >= 0;
+          index = undecided.nextSetBit(index + 1)) {
+        if (codes[index - 1] == codes[index]) {
+          continue;
+        }
         undecided.clear(index);
         int order;
         if (dimension.isNumeric()) {
-          order = Long.compare(dictionary.getLong(dimension, codes[index - 1]), dictionary.getLong(dimension, codes[index]));
+          order =
+              Long.compare(
+                  dictionary.getLong(dimension, codes[index - 1]),
+                  dictionary.getLong(dimension, codes[index]));
         } else {
-          byte[] previousText = textCode == codes[index - 1] ? text : dictionary.getUtf8(dimension, codes[index - 1]);
+          byte[] previousText =
+              textCode == codes[index - 1] ? text : dictionary.getUtf8(dimension, codes[index - 1]);
           textCode = codes[index];
           text = dictionary.getUtf8(dimension, textCode);
           order = Arrays.compareUnsigned(previousText, text);

@@ -1,21 +1,20 @@
 package com.caravel.adrollup.store.cube;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.store.column.ByteOutput;
-import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.column.LittleEndian;
 import com.caravel.adrollup.store.column.PackedColumn;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A verified copy of the entries that describe the children of one node of a table's tree. A child
  * is a leaf, which has rows, or another page. Not thread-safe.
  *
  * <p>A leaf has one {@link PackedColumn} for the codes of each axis, whose base is the entry's
- * lowest code, and then one for each of the m measures of its {@link TreeFile}. A page is the int32 CRC-32C
- * of its entries, and then those:
+ * lowest code, and then one for each of the m measures of its {@link TreeFile}. A page is the int32
+ * CRC-32C of its entries, and then those:
  *
  * <pre>
  * offset  field, little-endian
@@ -31,12 +30,12 @@ import java.util.List;
  * </pre>
  */
 final class IndexPage {
-  
+
   private static final int HIGHS_OFFSET = 20;
   private static final int ROW_COUNT_OFFSET = 40;
   private static final int DISTANCE_OFFSET = 48;
   private static final int BASES_OFFSET = 56;
-  
+
   private byte[] bytes = new byte[0];
   private @Nullable TreeFile file;
   private int measureCount;
@@ -66,7 +65,9 @@ final class IndexPage {
         output.writeLong(base);
       }
       byte[] widths = new byte[child.widths.length + 1];
-      for (int measure = 0; measure < child.widths.length; measure++) { widths[measure] = (byte) child.widths[measure]; }
+      for (int measure = 0; measure < child.widths.length; measure++) {
+        widths[measure] = (byte) child.widths[measure];
+      }
       widths[child.widths.length] = (byte) child.height;
       output.writeBytes(widths, widths.length);
     }
@@ -90,9 +91,12 @@ final class IndexPage {
 
   /** Selects the entry that the getters describe. */
   void selectEntry(int entry) {
-    position = getByteCount(entry, measureCount); }
+    position = getByteCount(entry, measureCount);
+  }
 
-  TreeFile getFile() { return Objects.requireNonNull(file); }
+  TreeFile getFile() {
+    return Objects.requireNonNull(file);
+  }
 
   /** Returns whether a measure is 0 in all rows under the selected entry. */
   boolean isZero(int measure) {
@@ -153,7 +157,10 @@ final class IndexPage {
   int getWidth(int column) {
     return column < Cuboid.AXIS_COUNT
         ? PackedColumn.getWidth(getHigh(column) - getLow(column))
-        : bytes[getWidthsPosition() + column - Cuboid.AXIS_COUNT]; }
+        : bytes[getWidthsPosition() + column - Cuboid.AXIS_COUNT];
+  }
 
-  private int getWidthsPosition() { return position + BASES_OFFSET + measureCount * Long.BYTES; }
+  private int getWidthsPosition() {
+    return position + BASES_OFFSET + measureCount * Long.BYTES;
+  }
 }

@@ -9,7 +9,6 @@ import com.caravel.adrollup.store.column.RowMasks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's position in a {@link CubeScan}, with the columns that it has verified there. */

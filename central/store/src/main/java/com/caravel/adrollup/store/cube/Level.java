@@ -42,7 +42,8 @@ final class Level {
     this.isAscending = isAscending;
     int count = table.getRowCount();
     tuples =
-        new CachedCopy<>((long) Integer.BYTES * count, count / CODES_PER_READ, () -> readTuples(0, count));
+        new CachedCopy<>(
+            (long) Integer.BYTES * count, count / CODES_PER_READ, () -> readTuples(0, count));
     slots = new CachedCopy<>((long) Integer.BYTES * countSlots(count), 0, this::loadSlots);
   }
 
@@ -133,7 +134,9 @@ final class Level {
     for (int start = 0; start < loaded.length; start += values.length) {
       int count = Math.min(values.length, loaded.length - start);
       table.readLongs(cache, Table.KEY_COLUMN, startCode + start, count, values);
-      for (int index = 0; index < count; index++) { loaded[start + index] = (int) values[index]; }
+      for (int index = 0; index < count; index++) {
+        loaded[start + index] = (int) values[index];
+      }
     }
     translateTuples(loaded, loaded.length);
     return loaded;

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.store.cube;
 
-import java.util.function.BiFunction;
 import com.caravel.adrollup.model.DigitSorter;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 
@@ -128,16 +128,22 @@ final class LevelCodes {
     return fromLevel == codesByRank.length - 1
         ? codesByRank[toLevel]
         : translations.computeIfAbsent(
-            fromLevel * codesByRank.length + toLevel, _ -> createTranslation(getCodeCount(fromLevel), tuplesByLevel[fromLevel]::copyRange, toLevel));
+            fromLevel * codesByRank.length + toLevel,
+            _ ->
+                createTranslation(
+                    getCodeCount(fromLevel), tuplesByLevel[fromLevel]::copyRange, toLevel));
   }
 
   /** Works like the other overload, from a level of another file whose tuples are all used. */
   IntArray getTranslation(Level source, int toLevel) {
-    return foreignTranslations.computeIfAbsent(new ForeignLevel(source, toLevel), _ -> createTranslation(source.getCodeCount(), source::readTuples, toLevel));
+    return foreignTranslations.computeIfAbsent(
+        new ForeignLevel(source, toLevel),
+        _ -> createTranslation(source.getCodeCount(), source::readTuples, toLevel));
   }
 
   /** Returns the code on toLevel of each of the tuples, whose ranges rangeReader returns. */
-  private IntArray createTranslation(int tupleCount, BiFunction<Integer, Integer, int[]> rangeReader, int toLevel) {
+  private IntArray createTranslation(
+      int tupleCount, BiFunction<Integer, Integer, int[]> rangeReader, int toLevel) {
     try {
       IntArray translation = arena.allocateArray(tupleCount);
       for (int start = 0; start < tupleCount; start += BATCH_SIZE) {

@@ -4,6 +4,7 @@ import com.caravel.adrollup.store.column.PackedColumn;
 import java.util.LinkedHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+
 /**
  * The plans of recent builds. An advertiser's next partition of about the same size gets the same
  * tables, which saves their choice, and lets a later build sum each from its like. Thread-safe.
@@ -34,7 +35,9 @@ public final class RememberedPlans {
     synchronized (this) {
       for (int otherClass = sizeClass - 1; otherClass <= sizeClass + 1; otherClass++) {
         RememberedPlan known = plans.get(new SizedKey(key, otherClass));
-        if (known != null && eventCount <= MAX_SIZE_RATIO * known.eventCount && known.eventCount <= MAX_SIZE_RATIO * eventCount
+        if (known != null
+            && eventCount <= MAX_SIZE_RATIO * known.eventCount
+            && known.eventCount <= MAX_SIZE_RATIO * eventCount
             && known.useCount.incrementAndGet() < MAX_USE_COUNT) {
           return known.plan.scaleRowCounts(Math.max(1, (double) eventCount / known.eventCount));
         }
@@ -42,8 +45,11 @@ public final class RememberedPlans {
     }
     BuildPlan plan = planner.get();
     synchronized (this) {
-      plans.putLast(new SizedKey(key, sizeClass), new RememberedPlan(plan, eventCount, new AtomicInteger()));
-      if (plans.size() > MAX_PLAN_COUNT) { plans.pollFirstEntry(); }
+      plans.putLast(
+          new SizedKey(key, sizeClass), new RememberedPlan(plan, eventCount, new AtomicInteger()));
+      if (plans.size() > MAX_PLAN_COUNT) {
+        plans.pollFirstEntry();
+      }
     }
     return plan;
   }

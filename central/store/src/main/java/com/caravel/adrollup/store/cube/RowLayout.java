@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.cube;
 
 import com.caravel.adrollup.model.event.Measure;
 import java.util.List;
+
 /**
  * The measures of the rows of one section and event type while they are built.
  *
@@ -16,7 +17,9 @@ record RowLayout(List<Measure> amounts, int measureMask) {
     measureMask |= MIN_MEASURE_MASK;
   }
 
-  CodeBatch createBatch(long maxRowCount) { return new CodeBatch(maxRowCount, amounts, measureMask); }
+  CodeBatch createBatch(long maxRowCount) {
+    return new CodeBatch(maxRowCount, amounts, measureMask);
+  }
 
   int[] listMeasures() {
     int[] measures = new int[Integer.bitCount(measureMask)];

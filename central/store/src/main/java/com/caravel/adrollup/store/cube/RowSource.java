@@ -1,18 +1,13 @@
 package com.caravel.adrollup.store.cube;
 
-import java.util.ArrayList;
-import java.util.function.Predicate;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
-import com.caravel.adrollup.store.column.ByteSource;
-import com.caravel.adrollup.store.column.PackedColumn;
-import com.caravel.adrollup.store.file.IntArray;
 import com.caravel.adrollup.store.segment.TableScan;
-import java.util.IntSummaryStatistics;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 
 /** The rows from which a table is computed. Thread-safe. */
 sealed interface RowSource {
@@ -22,7 +17,8 @@ sealed interface RowSource {
   void readRows(Cuboid target, Box box, Translations translations, Consumer<CodeBatch> consumer);
 
   /** The raw rows of one event type. */
-  record Events(List<TableScan> scans, int typeCode, RowLayout layout, long countRows) implements RowSource {
+  record Events(List<TableScan> scans, int typeCode, RowLayout layout, long countRows)
+      implements RowSource {
 
     @Override
     public void readRows(
@@ -79,17 +75,25 @@ sealed interface RowSource {
   }
 
   /** A table that has been written. The translations of a read must be from the codes of file. */
-  record StoredRows(Cuboid cuboid, TreeFile file, List<Stripe> stripes, RowLayout layout) implements RowSource {
+  record StoredRows(Cuboid cuboid, TreeFile file, List<Stripe> stripes, RowLayout layout)
+      implements RowSource {
     @Override
-    public long countRows() { return stripes.stream().mapToLong(Stripe::rowCount).sum(); }
+    public long countRows() {
+      return stripes.stream().mapToLong(Stripe::rowCount).sum();
+    }
 
     @Override
-    public void readRows(Cuboid target, Box box, Translations translations, Consumer<CodeBatch> consumer) {
+    public void readRows(
+        Cuboid target, Box box, Translations translations, Consumer<CodeBatch> consumer) {
       BoxSelector selector = new BoxSelector(translations, cuboid, target, box);
       Predicate<IndexPage> isNeeded = selector.createEntryFilter();
       CodeBatch batch = layout.createBatch(countRows());
       for (Stripe stripe : stripes) {
-        stripe.readLeaves(file, isNeeded, batch, () -> {
+        stripe.readLeaves(
+            file,
+            isNeeded,
+            batch,
+            () -> {
               selector.selectRows(batch);
               consumer.accept(batch);
             });
@@ -98,9 +102,11 @@ sealed interface RowSource {
   }
 
   /** The events of one type, from the smallest suitable table of each cube that has one. */
-  record SummedRows(SummedSection section, int typeCode, RowLayout layout, long countRows) implements RowSource {
+  record SummedRows(SummedSection section, int typeCode, RowLayout layout, long countRows)
+      implements RowSource {
     @Override
-    public void readRows(Cuboid target, Box box, Translations translations, Consumer<CodeBatch> consumer) {
+    public void readRows(
+        Cuboid target, Box box, Translations translations, Consumer<CodeBatch> consumer) {
       List<TableScan> rawScans = new ArrayList<>(section.rawScans());
       for (SummedSection.Part part : section.listParts(typeCode)) {
         CubeTable table = part.findTable(typeCode, target);
@@ -108,11 +114,13 @@ sealed interface RowSource {
           rawScans.addAll(part.scans());
         } else {
           CubeFile cube = table.section().file();
-          new StoredRows(table.cuboid(), cube.getTrees(), table.listStripes(), layout).readRows(target, box, translations.withSource(cube), consumer);
+          new StoredRows(table.cuboid(), cube.getTrees(), table.listStripes(), layout)
+              .readRows(target, box, translations.withSource(cube), consumer);
         }
       }
       if (!rawScans.isEmpty()) {
-        new Events(rawScans, typeCode, layout, countRows).readRows(target, box, translations, consumer);
+        new Events(rawScans, typeCode, layout, countRows)
+            .readRows(target, box, translations, consumer);
       }
     }
   }

@@ -1,10 +1,7 @@
 package com.caravel.adrollup.store.cube;
 
-import com.caravel.adrollup.model.event.Measure;
-import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.column.ByteOutput;
@@ -13,16 +10,17 @@ import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.segment.TableScan;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The raw rows of one section, and what a build has learned and written of them. Thread-safe. */
 final class SectionInput {
   private static final int SAMPLED_RUN_COUNT = 1024;
 
-final int sectionId;
+  final int sectionId;
   final List<TableScan> scans;
   final long rowCount;
   final int midnightQuarter;
@@ -34,7 +32,7 @@ final int sectionId;
   private @Nullable SummedSection summed;
 
   SectionInput(int sectionId, List<TableScan> scans, int midnightQuarter, List<Measure> amounts) {
- this.amounts = amounts;
+    this.amounts = amounts;
     this.sectionId = sectionId;
     this.scans = scans;
     this.midnightQuarter = midnightQuarter;
@@ -55,10 +53,14 @@ final int sectionId;
     }
   }
 
-  synchronized @Nullable SummedSection getSummed() { return summed; }
+  synchronized @Nullable SummedSection getSummed() {
+    return summed;
+  }
 
   /** Returns the rows that {@link #inspectBatch} must get. */
-  synchronized List<TableScan> listUncountedScans() { return summed == null ? scans : summed.rawScans(); }
+  synchronized List<TableScan> listUncountedScans() {
+    return summed == null ? scans : summed.rawScans();
+  }
 
   /** Counts a batch of raw rows. */
   void inspectBatch(CodeBatch batch) {
@@ -78,10 +80,14 @@ final int sectionId;
     for (int measure = 0; measure < batch.measures.length; measure++) {
       long[] values = batch.measures[measure];
       long bits = 0;
-      for (int row = 0; row < count; row++) { bits |= values[row]; }
+      for (int row = 0; row < count; row++) {
+        bits |= values[row];
+      }
       signBits |= bits;
       for (int row = 0; measure >= CodeBatch.REVENUE && bits != 0 && row < count; row++) {
-        if (values[row] != 0) { masks[types[row]] |= 1 << measure; }
+        if (values[row] != 0) {
+          masks[types[row]] |= 1 << measure;
+        }
       }
     }
     synchronized (this) {
@@ -90,12 +96,17 @@ final int sectionId;
         countsByType[typeCode] += counts[typeCode];
         measureMasksByType[typeCode] |= masks[typeCode];
         properties |= counts[typeCode] > 0 ? CubeSection.getEventBit(typeCode) : 0;
-        properties |= (masks[typeCode] & (1 << CodeBatch.REVENUE)) != 0 ? CubeSection.getRevenueBit(typeCode) : 0;
+        properties |=
+            (masks[typeCode] & (1 << CodeBatch.REVENUE)) != 0
+                ? CubeSection.getRevenueBit(typeCode)
+                : 0;
       }
     }
   }
 
-  synchronized RowLayout getLayout(int typeCode) { return new RowLayout(amounts, measureMasksByType[typeCode]); }
+  synchronized RowLayout getLayout(int typeCode) {
+    return new RowLayout(amounts, measureMasksByType[typeCode]);
+  }
 
   synchronized long countEvents(int typeCode) {
     return countsByType[typeCode];
@@ -118,21 +129,31 @@ final int sectionId;
     }
   }
 
-  /** Returns about sampleCount evenly spread rows, by type code, with the codes of {@link Cuboid#BASE}. */
+  /**
+   * Returns about sampleCount evenly spread rows, by type code, with the codes of {@link
+   * Cuboid#BASE}.
+   */
   Map<Integer, CubeRows> sampleRows(long sampleCount, Translations translations) {
     Map<Integer, CubeRows> samples = new TreeMap<>();
     for (int typeCode = 0; typeCode < EventType.MAX_COUNT; typeCode++) {
       if (countEvents(typeCode) > 0) {
-        samples.put(typeCode, new CubeRows(countEvents(typeCode) * sampleCount / rowCount, getLayout(typeCode)));
+        samples.put(
+            typeCode,
+            new CubeRows(countEvents(typeCode) * sampleCount / rowCount, getLayout(typeCode)));
       }
     }
-    if (sampleCount == 0) { return samples; }
+    if (sampleCount == 0) {
+      return samples;
+    }
     ReadBuffers buffers = new ReadBuffers();
     CodeBatch batch = new CodeBatch(rowCount, amounts);
     int[] positions = new int[batch.types.length];
-    Runnable addBatch = () -> {
+    Runnable addBatch =
+        () -> {
           translations.translateRawRows(batch);
-          samples.forEach((typeCode, sample) -> sample.appendRows(batch, positions, batch.findRows(typeCode, positions)));
+          samples.forEach(
+              (typeCode, sample) ->
+                  sample.appendRows(batch, positions, batch.findRows(typeCode, positions)));
         };
     long runLength =
         sampleCount == rowCount

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.store.cube;
 
 import com.caravel.adrollup.model.event.EventType;
-import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.file.ByteRange;
 import java.util.Comparator;
 import java.util.List;

@@ -1,9 +1,8 @@
 package com.caravel.adrollup.store.cube;
 
 import com.caravel.adrollup.store.column.PackedColumn;
-import java.util.function.Predicate;
-import com.caravel.adrollup.store.column.ByteSource;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Up to {@link #MAX_ROW_COUNT} adjacent rows of a table: some leaves, followed by their page.
@@ -15,7 +14,13 @@ record Stripe(
   static final int MAX_ROW_COUNT = 1 << 15;
 
   static Stripe of(TreeNode page) {
-    return new Stripe(page.offset, page.entryCount, (int) page.rowCount, page.lows[Cuboid.TIME_AXIS], page.highs[Cuboid.TIME_AXIS], Region.Constant.ALL);
+    return new Stripe(
+        page.offset,
+        page.entryCount,
+        (int) page.rowCount,
+        page.lows[Cuboid.TIME_AXIS],
+        page.highs[Cuboid.TIME_AXIS],
+        Region.Constant.ALL);
   }
 
   /** Adds the stripes that intersect region, under the selected entry of parent, to target. */
@@ -60,7 +65,8 @@ record Stripe(
   }
 
   /** Reads each leaf whose entry isNeeded accepts into batch, and calls action. */
-  void readLeaves(TreeFile source, Predicate<IndexPage> isNeeded, CodeBatch batch, Runnable action) {
+  void readLeaves(
+      TreeFile source, Predicate<IndexPage> isNeeded, CodeBatch batch, Runnable action) {
     IndexPage page = new IndexPage();
     PackedColumn column = new PackedColumn();
     page.load(source, pageOffset, leafCount);

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The rows of a section, divided by the earlier cubes whose tables a build sums instead.
  *
@@ -22,16 +23,26 @@ record SummedSection(List<Part> parts, List<TableScan> rawScans) {
   /** The tables of the section in one cube, smallest first, and the raw rows that they sum. */
   record Part(CubeSection section, List<CubeTable> tables, List<TableScan> scans) {
     /** Returns null unless cube has tables with the given cells for all of the section's types. */
-    static @Nullable Part find(CubeFile cube, ReadBuffers buffers, SectionInput input, List<TableScan> scans) {
-      CubeSection section = cube.findSection(buffers, input.sectionId, scans.getFirst().getAdvertiser());
+    static @Nullable Part find(
+        CubeFile cube, ReadBuffers buffers, SectionInput input, List<TableScan> scans) {
+      CubeSection section =
+          cube.findSection(buffers, input.sectionId, scans.getFirst().getAdvertiser());
       if (section == null || section.midnightQuarter() != input.midnightQuarter) {
         return null;
       }
       Part part = new Part(section, section.readTables(new IndexPage(), 0), scans);
-      return IntStream.range(0, section.getTypeCodeLimit()).allMatch(typeCode -> !part.hasType(typeCode) || part.findTable(typeCode, Cuboid.ALL.getFirst()) != null) ? part : null;
+      return IntStream.range(0, section.getTypeCodeLimit())
+              .allMatch(
+                  typeCode ->
+                      !part.hasType(typeCode)
+                          || part.findTable(typeCode, Cuboid.ALL.getFirst()) != null)
+          ? part
+          : null;
     }
 
-    boolean hasType(int typeCode) { return section.hasProperty(CubeSection.getEventBit(typeCode)); }
+    boolean hasType(int typeCode) {
+      return section.hasProperty(CubeSection.getEventBit(typeCode));
+    }
 
     /** Returns the smallest table from which one of target can be computed, or null. */
     @Nullable CubeTable findTable(int typeCode, Cuboid target) {
@@ -48,7 +59,13 @@ record SummedSection(List<Part> parts, List<TableScan> rawScans) {
       CodeBatch batch = new CodeBatch(table.rowCount(), List.of());
       long[] eventCount = {0};
       for (Stripe stripe : table.listStripes()) {
-        stripe.readLeaves(section.file().getTrees(), _ -> true, batch, () -> eventCount[0] += Arrays.stream(batch.measures[CodeBatch.COUNT], 0, batch.size).sum());
+        stripe.readLeaves(
+            section.file().getTrees(),
+            _ -> true,
+            batch,
+            () ->
+                eventCount[0] +=
+                    Arrays.stream(batch.measures[CodeBatch.COUNT], 0, batch.size).sum());
       }
       return eventCount[0];
     }
@@ -70,7 +87,9 @@ record SummedSection(List<Part> parts, List<TableScan> rawScans) {
     }
   }
 
-  static long countRows(List<TableScan> scans) { return scans.stream().mapToLong(Scan::getRowCount).sum(); }
+  static long countRows(List<TableScan> scans) {
+    return scans.stream().mapToLong(Scan::getRowCount).sum();
+  }
 
   /**
    * Returns whether the parts replace the section's rowCount raw rows. They do not if the section
@@ -79,12 +98,16 @@ record SummedSection(List<Part> parts, List<TableScan> rawScans) {
   boolean isSufficient(long rowCount, CubeLimits limits) {
     long rawRowCount = countRows(rawScans);
     long summedRowCount = parts.stream().mapToLong(part -> countRows(part.scans)).sum();
-    return !parts.isEmpty() && rawRowCount + summedRowCount == rowCount
+    return !parts.isEmpty()
+        && rawRowCount + summedRowCount == rowCount
         && (rowCount < limits.getMinParentRows()
-            || (rawRowCount * RAW_SHARE_DIVISOR <= rowCount && summedRowCount >= parts.size() * limits.getMinParentRows()));
+            || (rawRowCount * RAW_SHARE_DIVISOR <= rowCount
+                && summedRowCount >= parts.size() * limits.getMinParentRows()));
   }
 
-  List<Part> listParts(int typeCode) { return parts.stream().filter(part -> part.hasType(typeCode)).toList(); }
+  List<Part> listParts(int typeCode) {
+    return parts.stream().filter(part -> part.hasType(typeCode)).toList();
+  }
 
   /** Returns by cuboid id how many rows a table of typeCode reads from the parts. */
   long[] countSourceRows(int typeCode) {
@@ -102,7 +125,10 @@ record SummedSection(List<Part> parts, List<TableScan> rawScans) {
   /** Returns the base tables of typeCode, or none unless they have all of its events. */
   List<CubeTable> listBaseTables(int typeCode) {
     List<Part> typeParts = listParts(typeCode);
-    List<CubeTable> tables = typeParts.stream().flatMap(part -> Stream.ofNullable(part.findTable(typeCode, Cuboid.BASE))).toList();
+    List<CubeTable> tables =
+        typeParts.stream()
+            .flatMap(part -> Stream.ofNullable(part.findTable(typeCode, Cuboid.BASE)))
+            .toList();
     return rawScans.isEmpty() && tables.size() == typeParts.size() ? tables : List.of();
   }
 }

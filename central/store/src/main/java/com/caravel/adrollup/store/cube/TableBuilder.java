@@ -1,15 +1,13 @@
 package com.caravel.adrollup.store.cube;
 
 import com.caravel.adrollup.store.Scan;
-import java.util.stream.IntStream;
-import com.caravel.adrollup.model.event.Dimension;
-import com.caravel.adrollup.store.column.PackedColumn;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * start in a later round, and read it from the file.
  */
 final class TableBuilder {
-  
 
   /** Raw rows are ordered only by time, so all boxes of one time range read the same rows. */
   private static final int MAX_READS_PER_RAW_ROW = 8;
@@ -34,10 +31,7 @@ final class TableBuilder {
   /** Shorter ranges of time would leave too few splits for the other axes. */
   private static final double MIN_TIME_SHARE = 1.0 / 14;
 
-  
-
   private static final int SPLIT_SAMPLE_COUNT = 255;
-  
 
   private final CubeBuilder owner;
   private final CubeLimits limits;
@@ -49,12 +43,14 @@ final class TableBuilder {
   /** All events if they fit in one task, and otherwise a sample. */
   private final CubeRows sample;
 
- private final RowLayout layout;
+  private final RowLayout layout;
 
   /** The part of a table that one task builds. */
   private record Part(Box box, double rowCount, List<TreeNode> stripes) {}
 
-  private interface PartWriter { void writePart(int index, Part part) throws IOException; }
+  private interface PartWriter {
+    void writePart(int index, Part part) throws IOException;
+  }
 
   TableBuilder(
       CubeBuilder owner,
@@ -67,7 +63,7 @@ final class TableBuilder {
     this.typeCode = typeCode;
     this.translations = translations;
     this.sample = sample;
- layout = sample.getLayout();
+    layout = sample.getLayout();
     limits = owner.getLimits();
     eventCount = section.countEvents(typeCode);
   }
@@ -75,12 +71,17 @@ final class TableBuilder {
   /** Builds the tables, or leaves tasks for them with the owner. */
   void buildTables() throws IOException {
     SummedSection summed = section.getSummed();
-    RowSource events = sample.size() == eventCount ? new RowSource.HeapRows(Cuboid.BASE, sample)
-            : summed == null ? new RowSource.Events(section.scans, typeCode, layout, eventCount)
-            : new RowSource.SummedRows(summed, typeCode, layout, eventCount);
+    RowSource events =
+        sample.size() == eventCount
+            ? new RowSource.HeapRows(Cuboid.BASE, sample)
+            : summed == null
+                ? new RowSource.Events(section.scans, typeCode, layout, eventCount)
+                : new RowSource.SummedRows(summed, typeCode, layout, eventCount);
     // Without its base table a rare type would need the raw rows of all types.
     boolean isRare = eventCount <= section.rowCount / 8;
-    TablePlanner planner = new TablePlanner(limits, translations, sample, eventCount, owner.needsBase(section) || isRare);
+    TablePlanner planner =
+        new TablePlanner(
+            limits, translations, sample, eventCount, owner.needsBase(section) || isRare);
     if (summed != null && (!isRare || eventCount >= limits.getMinBaseRows())) {
       sumTables(summed, planner, events);
     } else if (planner.hasBase()) {
@@ -91,21 +92,41 @@ final class TableBuilder {
   }
 
   private BuildPlan planTables(TablePlanner planner) {
-    if (!planner.hasRollups()) { return planner.planBilling(); }
-    if (owner.spansMostOfDay()) { return planner.planTables(/* hasDayBudget= */ owner.needsBase(section)); }
+    if (!planner.hasRollups()) {
+      return planner.planBilling();
+    }
+    if (owner.spansMostOfDay()) {
+      return planner.planTables(/* hasDayBudget= */ owner.needsBase(section));
+    }
     Scan scan = section.scans.getFirst();
-    return owner.getPlans().getPlan(
-            new RememberedPlans.Key(scan.getAdvertiser(), scan.isRetraction(), typeCode, planner.hasBase(), owner.getSpanClass()),
-            eventCount, () -> planner.planTables(/* hasDayBudget= */ false));
+    return owner
+        .getPlans()
+        .getPlan(
+            new RememberedPlans.Key(
+                scan.getAdvertiser(),
+                scan.isRetraction(),
+                typeCode,
+                planner.hasBase(),
+                owner.getSpanClass()),
+            eventCount,
+            () -> planner.planTables(/* hasDayBudget= */ false));
   }
 
   /** Sums the rollups from those of earlier cubes, which are far smaller than the base table. */
-  private void sumTables(SummedSection summed, TablePlanner planner, RowSource events) throws IOException {
-    BuildPlan root = planner.hasRollups() ? planner.planSums(summed.countSourceRows(typeCode)) : planner.planBilling();
+  private void sumTables(SummedSection summed, TablePlanner planner, RowSource events)
+      throws IOException {
+    BuildPlan root =
+        planner.hasRollups()
+            ? planner.planSums(summed.countSourceRows(typeCode))
+            : planner.planBilling();
     if (planner.hasBase()) {
       BuildPlan base = new BuildPlan(Cuboid.BASE, root.rowCount());
       List<CubeTable> tables = summed.listBaseTables(typeCode);
-      if (tables.isEmpty()) { buildTable(base, events); } else { copyTables(base, tables); }
+      if (tables.isEmpty()) {
+        buildTable(base, events);
+      } else {
+        copyTables(base, tables);
+      }
     }
     buildChildren(root, events);
   }
@@ -115,12 +136,22 @@ final class TableBuilder {
    * would be divided by time about as often.
    */
   private void copyTables(BuildPlan plan, List<CubeTable> tables) {
-    buildParts(plan, tables.stream().map(table -> new Part(Box.UNBOUNDED, (double) table.rowCount(), new ArrayList<>())).toList(), eventCount,
+    buildParts(
+        plan,
+        tables.stream()
+            .map(table -> new Part(Box.UNBOUNDED, (double) table.rowCount(), new ArrayList<>()))
+            .toList(),
+        eventCount,
         (index, part) -> {
           CubeFile cube = tables.get(index).section().file();
-          BoxSelector selector = new BoxSelector(translations.withSource(cube), plan.cuboid(), plan.cuboid(), part.box());
+          BoxSelector selector =
+              new BoxSelector(
+                  translations.withSource(cube), plan.cuboid(), plan.cuboid(), part.box());
           for (Stripe stripe : tables.get(index).listStripes()) {
-            part.stripes().add(TreeWriter.copyStripe(cube.getTrees(), stripe, selector, layout, owner.getFile(plan)));
+            part.stripes()
+                .add(
+                    TreeWriter.copyStripe(
+                        cube.getTrees(), stripe, selector, layout, owner.getFile(plan)));
           }
         });
   }
@@ -149,7 +180,9 @@ final class TableBuilder {
         .readRows(plan.cuboid(), Box.UNBOUNDED, translations, distinctSample::sumRows);
     double partShare = getMaxPartRows() / section.rowCount;
     double maxTimeShare =
-        source instanceof RowSource.Events || (source instanceof RowSource.SummedRows && plan.cuboid() == Cuboid.BASE) ? Math.clamp(
+        source instanceof RowSource.Events
+                || (source instanceof RowSource.SummedRows && plan.cuboid() == Cuboid.BASE)
+            ? Math.clamp(
                 MIN_TIME_SHARE,
                 MAX_READS_PER_RAW_ROW * partShare,
                 MAX_READS_PER_DENSE_RAW_ROW * partShare)
@@ -169,9 +202,13 @@ final class TableBuilder {
   private void buildParts(BuildPlan plan, List<Part> parts, long rowCount, PartWriter writer) {
     AtomicInteger remainingCount = new AtomicInteger(parts.size());
     for (int index : IntStream.range(0, parts.size()).toArray()) {
-      owner.addTask(rowCount / parts.size(), () -> {
+      owner.addTask(
+          rowCount / parts.size(),
+          () -> {
             writer.writePart(index, parts.get(index));
-            if (remainingCount.decrementAndGet() == 0) { finishTable(plan, parts, null); }
+            if (remainingCount.decrementAndGet() == 0) {
+              finishTable(plan, parts, null);
+            }
           });
     }
   }
@@ -215,7 +252,8 @@ final class TableBuilder {
    */
   private @Nullable CubeRows buildPart(BuildPlan plan, Part part, RowSource source)
       throws IOException {
-    CubeRows rows = new CubeRows(Math.min(source.countRows(), (long) (1.2 * part.rowCount())), layout);
+    CubeRows rows =
+        new CubeRows(Math.min(source.countRows(), (long) (1.2 * part.rowCount())), layout);
     try {
       source.readRows(
           plan.cuboid(),
@@ -262,7 +300,12 @@ final class TableBuilder {
       buildChildren(plan, new RowSource.HeapRows(plan.cuboid(), rows));
     } else if (!plan.children().isEmpty()) {
       buildChildren(
-          plan, new RowSource.StoredRows(plan.cuboid(), new TreeFile(owner.mapWrittenBytes(plan), layout.amounts()), stripes.stream().map(Stripe::of).toList(), layout));
+          plan,
+          new RowSource.StoredRows(
+              plan.cuboid(),
+              new TreeFile(owner.mapWrittenBytes(plan), layout.amounts()),
+              stripes.stream().map(Stripe::of).toList(),
+              layout));
     }
   }
 }

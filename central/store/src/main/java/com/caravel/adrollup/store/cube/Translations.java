@@ -1,18 +1,20 @@
 package com.caravel.adrollup.store.cube;
 
-import org.jspecify.annotations.Nullable;
 import com.caravel.adrollup.store.file.IntArray;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Translates the codes of one section between cuboids. An empty array leaves codes unchanged.
  *
- * @param source the cube whose codes are translated, or null for those of the file that is being built
+ * @param source the cube whose codes are translated, or null for those of the file that is being
+ *     built
  */
 record Translations(List<LevelCodes> axes, int midnightQuarter, @Nullable CubeFile source) {
-  Translations withSource(CubeFile newSource) { return new Translations(axes, midnightQuarter, newSource); }
+  Translations withSource(CubeFile newSource) {
+    return new Translations(axes, midnightQuarter, newSource);
+  }
 
   /** Translates the raw rows of batch to the codes of {@link Cuboid#BASE}. */
   void translateRawRows(CodeBatch batch) {
@@ -20,8 +22,6 @@ record Translations(List<LevelCodes> axes, int midnightQuarter, @Nullable CubeFi
       axes.get(axis).convertToRanks(batch.codes[axis], batch.size);
     }
   }
-
-  
 
   IntArray findTranslation(int axis, int fromLevel, int toLevel) {
     if (source != null && axis != Cuboid.TIME_AXIS) {

@@ -19,7 +19,10 @@ final class TreeNode {
   int height;
   int tag;
 
-  TreeNode(int measureCount) { bases = new long[measureCount]; widths = new int[measureCount]; }
+  TreeNode(int measureCount) {
+    bases = new long[measureCount];
+    widths = new int[measureCount];
+  }
 
   /** Appends a page for children to output, whose first byte has startOffset. */
   static TreeNode writePage(List<TreeNode> children, long startOffset, ByteOutput output) {

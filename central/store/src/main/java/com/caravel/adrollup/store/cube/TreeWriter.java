@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 final class TreeWriter {
   private static final int SAMPLE_COUNT = 31;
 
-  
   private final ByteOutput output = new ByteOutput();
   private final CodeBatch batch;
   private final long[] values;
@@ -37,10 +36,20 @@ final class TreeWriter {
    * Appends the leaves of a stripe of source to file, with the codes of translations, and returns
    * the new stripe. Translations keep the order of codes, so the leaves still form a k-d tree.
    */
-  static TreeNode copyStripe(TreeFile source, Stripe stripe, BoxSelector translations, RowLayout layout, DataFileWriter file) throws IOException {
+  static TreeNode copyStripe(
+      TreeFile source,
+      Stripe stripe,
+      BoxSelector translations,
+      RowLayout layout,
+      DataFileWriter file)
+      throws IOException {
     TreeWriter writer = new TreeWriter(layout.createBatch(stripe.rowCount()));
     List<TreeNode> leaves = new ArrayList<>();
-    stripe.readLeaves(source, _ -> true, writer.batch, () -> {
+    stripe.readLeaves(
+        source,
+        _ -> true,
+        writer.batch,
+        () -> {
           translations.selectRows(writer.batch);
           leaves.add(writer.writeBatch());
         });
@@ -60,7 +69,8 @@ final class TreeWriter {
 
   /** Returns the bytes that rows would take as one leaf. */
   static int measureLeaf(CubeRows rows) {
-    TreeWriter writer = new TreeWriter(rows.getLayout().createBatch(rows.size())); var _ = writer.writeLeaf(rows, 0, rows.size());
+    TreeWriter writer = new TreeWriter(rows.getLayout().createBatch(rows.size()));
+    var _ = writer.writeLeaf(rows, 0, rows.size());
     return writer.output.getLength();
   }
 
@@ -73,7 +83,13 @@ final class TreeWriter {
   }
 
   /** Writes the rows [start, end), and adds their leaves to those of the current stripe, if any. */
-  private void writeNode(CubeRows rows, int start, int end, Box box, int maxLeafRowCount, @Nullable List<TreeNode> leaves) {
+  private void writeNode(
+      CubeRows rows,
+      int start,
+      int end,
+      Box box,
+      int maxLeafRowCount,
+      @Nullable List<TreeNode> leaves) {
     if (leaves == null
         && end - start <= maxLeafRowCount * (Stripe.MAX_ROW_COUNT / PackedColumn.MAX_VALUE_COUNT)) {
       List<TreeNode> stripeLeaves = new ArrayList<>();
@@ -90,8 +106,20 @@ final class TreeWriter {
         split = null;
         middle = (start + end) >>> 1;
       }
-      writeNode(rows, start, middle, split == null ? box : box.selectHalf(split, true), maxLeafRowCount, leaves);
-      writeNode(rows, middle, end, split == null ? box : box.selectHalf(split, false), maxLeafRowCount, leaves);
+      writeNode(
+          rows,
+          start,
+          middle,
+          split == null ? box : box.selectHalf(split, true),
+          maxLeafRowCount,
+          leaves);
+      writeNode(
+          rows,
+          middle,
+          end,
+          split == null ? box : box.selectHalf(split, false),
+          maxLeafRowCount,
+          leaves);
     }
   }
 

@@ -1,11 +1,11 @@
 package com.caravel.adrollup.store.lifecycle;
 
-import com.caravel.adrollup.store.cube.RememberedPlans;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.store.cube.CubeFactory;
 import com.caravel.adrollup.store.cube.CubeLimits;
+import com.caravel.adrollup.store.cube.RememberedPlans;
 import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
@@ -119,7 +119,9 @@ final class StoreState {
             Math.clamp(storeLimits.compactionPolicy().minRollupRows(), 1, 1 << 24),
             taskBytes,
             MemoryBudget.COMPACTION.getBytes()),
-        advertiserZones, cubePlans, threadCount,
+        advertiserZones,
+        cubePlans,
+        threadCount,
         this::checkUsable);
   }
 

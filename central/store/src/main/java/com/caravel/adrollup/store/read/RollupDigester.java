@@ -60,10 +60,11 @@ public final class RollupDigester {
   }
 
   private long sumSection(Partition partition, int sectionId, long advertiser) {
+    Set<Measure> measures = partition.getMeasures();
     long sum = 0;
     for (LongTermRollup grouping : LongTermRollup.ALL) {
       for (Scan scan : listScans(partition, sectionId, advertiser, grouping)) {
-        sum += sumScan(scan, grouping);
+        sum += sumScan(scan, grouping, measures);
       }
     }
     return sum;
@@ -92,14 +93,20 @@ public final class RollupDigester {
     return scans;
   }
 
-  private long sumScan(Scan scan, LongTermRollup grouping) {
+  private long sumScan(Scan scan, LongTermRollup grouping, Set<Measure> measures) {
     long sum = 0;
     for (int startRow = 0, rowCount; startRow < scan.getRowCount(); startRow += rowCount) {
       rowCount = Math.min(scan.countBatchRows(buffers, startRow), scan.getRowCount() - startRow);
       hashKeys(scan, grouping, startRow, rowCount);
-      for (Measure measure : Measure.BUILT_IN) {
+      for (Measure measure : measures) {
         long measureHash =
-            Metric.SUMS.get(measure.getIndex()).getFieldName().toUpperCase(Locale.ROOT).hashCode();
+            measure.isDeclared()
+                ? measure.getIndex()
+                : Metric.SUMS
+                    .get(measure.getIndex())
+                    .getFieldName()
+                    .toUpperCase(Locale.ROOT)
+                    .hashCode();
         scan.readMeasure(buffers, measure, startRow, rowCount, values);
         for (int row = 0; row < rowCount; row++) {
           sum += (RowBuffer.mixHash(keyHashes[row], measureHash) | 1) * values[row];

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.store.read;
 
-import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.Grain;
@@ -105,7 +104,10 @@ public final class RollupSets {
     }
     return new RollupSet(
         getFileName(partition),
-        advertiser, Measure.BUILT_IN, rawScans, section != null
+        advertiser,
+        List.copyOf(partition.getMeasures()),
+        rawScans,
+        section != null
             ? section.listRollups()
             : partition.findRollups(buffers, sectionId, advertiser, 0).stream()
                 .map(RollupSets::describeRollup)

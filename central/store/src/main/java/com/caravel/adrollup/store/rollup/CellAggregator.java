@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.rollup;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
@@ -11,14 +12,15 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sums the rows of one time cell by key, in a reusable hash table. Not thread-safe. */
 final class CellAggregator {
   private static final int BATCH_ROWS = Table.BLOCK_ROW_COUNT;
 
-  /** The measures in the order of their columns, from {@link Columns#COST}. */
-  private static final List<Measure> MEASURES =
+  /** The built-in measures in the order of their columns, from {@link Columns#COST}. */
+  private static final List<Measure> BUILT_IN_MEASURES =
       List.of(
           Measure.COST_MICROS,
           Measure.REVENUE_MICROS,
@@ -26,17 +28,19 @@ final class CellAggregator {
           Measure.CLICKS,
           Measure.CONVERSIONS);
 
-  private static final int MEASURE_COUNT = Columns.ROLLUP_COLUMN_COUNT - Columns.COST;
-  private static final int AMOUNT_COUNT = Columns.FIRST_COUNT - Columns.COST;
-
-  /** A group is its key, its sums, and the tuple codes of its first row in pairs: 64 bytes. */
-  private static final int GROUP_WORDS = 1 + MEASURE_COUNT + DimensionGroup.COUNT / 2;
-
-  private static final int FIRST_SUM_WORD = 1;
-  private static final int FIRST_CODE_WORD = FIRST_SUM_WORD + MEASURE_COUNT;
+  // A group is its key, the tuple codes of its first row in pairs, and its sums: 64 bytes without
+  // declared measures.
+  private static final int FIRST_CODE_WORD = 1;
+  private static final int FIRST_SUM_WORD = FIRST_CODE_WORD + DimensionGroup.COUNT / 2;
 
   /** From this many groups, the table exceeds a core's cache. */
   private static final int MIN_PREFETCHED_GROUPS = 1 << 14;
+
+  private final List<Measure> measures;
+  private final int groupWordCount;
+
+  /** The word of each type's count in a group, or -1. */
+  private final int[] countWordsByType = new int[EventType.MAX_COUNT];
 
   private final int[][] batchCodes = new int[DimensionGroup.COUNT][BATCH_ROWS];
   private final int[] batchInts = new int[BATCH_ROWS];
@@ -53,9 +57,20 @@ final class CellAggregator {
   private long maxGroupCount;
   private @Nullable GroupingKey groupingKey;
 
+  CellAggregator(List<Measure> declaredMeasures) {
+    measures = Stream.concat(BUILT_IN_MEASURES.stream(), declaredMeasures.stream()).toList();
+    groupWordCount = FIRST_SUM_WORD + measures.size();
+    Arrays.fill(countWordsByType, -1);
+    for (int index = 0; index < measures.size(); index++) {
+      if (measures.get(index).isCount()) {
+        countWordsByType[measures.get(index).getTypeCode()] = FIRST_SUM_WORD + index;
+      }
+    }
+  }
+
   void startCell(GroupingKey key, long maxCellGroupCount) {
     int expectedGroupCount = key == groupingKey ? groupCount : 0;
-    Arrays.fill(groups, 0, groupCount * GROUP_WORDS, 0);
+    Arrays.fill(groups, 0, groupCount * groupWordCount, 0);
     groupingKey = key;
     maxGroupCount = maxCellGroupCount;
     groupCount = 0;
@@ -77,17 +92,16 @@ final class CellAggregator {
       }
       key.computeKeys(batchCodes, count, batchInts, batchLongs);
       assignGroups(count);
-      for (int measure = scan.isRollup() ? 0 : 1;
-          measure < (scan.isRollup() ? MEASURE_COUNT : AMOUNT_COUNT);
-          measure++) {
-        if (scan.readMeasure(buffers, MEASURES.get(measure), start, count, batchLongs) > 0) {
-          addValues(measure, count);
+      for (int index = 0; index < measures.size(); index++) {
+        Measure measure = measures.get(index);
+        if ((scan.isRollup() || !measure.isCount())
+            && scan.readMeasure(buffers, measure, start, count, batchLongs) > 0) {
+          addValues(index, count);
         }
       }
       if (!scan.isRollup()) {
-        scan.readMeasure(buffers, Measure.COST_MICROS, start, count, batchLongs);
         scan.readTypeCodes(buffers, start, count, batchInts);
-        addCostsAndCounts(count);
+        addCounts(count);
       }
     }
     return groupCount <= maxGroupCount;
@@ -112,15 +126,15 @@ final class CellAggregator {
         for (int index = 0; index < count; index++) {
           column[start + index] =
               (int)
-                  (groups[(firstGroup + index) * GROUP_WORDS + FIRST_CODE_WORD + groupIndex / 2]
+                  (groups[(firstGroup + index) * groupWordCount + FIRST_CODE_WORD + groupIndex / 2]
                       >>> (groupIndex % 2 * Integer.SIZE));
         }
       }
-      for (int measure = 0; measure < MEASURE_COUNT; measure++) {
+      for (int measure = 0; measure < measures.size(); measure++) {
         long[] column = table.getColumn(Columns.COST + measure);
         for (int index = 0; index < count; index++) {
           column[start + index] =
-              groups[(firstGroup + index) * GROUP_WORDS + FIRST_SUM_WORD + measure];
+              groups[(firstGroup + index) * groupWordCount + FIRST_SUM_WORD + measure];
         }
       }
       table.commitRows(count);
@@ -130,7 +144,7 @@ final class CellAggregator {
 
   /** Returns a group's key. Groups are numbered in the order of their first rows. */
   private long getKey(int group) {
-    return groups[group * GROUP_WORDS];
+    return groups[group * groupWordCount];
   }
 
   private void assignGroups(int count) {
@@ -143,7 +157,7 @@ final class CellAggregator {
     for (int row = 0; row < count; row++) {
       int slot = findSlot(batchLongs[row]);
       if (slots[slot] == 0) {
-        int start = groupCount * GROUP_WORDS;
+        int start = groupCount * groupWordCount;
         groups[start] = batchLongs[row];
         groups[start + FIRST_CODE_WORD] =
             ((long) batchCodes[1][row] << Integer.SIZE) | batchCodes[0][row];
@@ -179,15 +193,15 @@ final class CellAggregator {
 
   private void addValues(int measure, int count) {
     for (int row = 0; row < count; row++) {
-      addToSum(batchGroups[row] * GROUP_WORDS + FIRST_SUM_WORD + measure, batchLongs[row]);
+      addToSum(batchGroups[row] * groupWordCount + FIRST_SUM_WORD + measure, batchLongs[row]);
     }
   }
 
-  private void addCostsAndCounts(int count) {
+  private void addCounts(int count) {
     for (int row = 0; row < count; row++) {
-      int position = batchGroups[row] * GROUP_WORDS + FIRST_SUM_WORD;
-      addToSum(position, batchLongs[row]);
-      groups[position + AMOUNT_COUNT + batchInts[row]]++;
+      groups[
+          batchGroups[row] * groupWordCount
+              + Objects.checkIndex(countWordsByType[batchInts[row]], groupWordCount)]++;
     }
   }
 
@@ -201,7 +215,7 @@ final class CellAggregator {
     int slotCount = 1 << slotBits;
     if (slots.length < slotCount) {
       slots = new int[slotCount];
-      groups = Arrays.copyOf(groups, Math.max(groups.length, slotCount / 3 * GROUP_WORDS));
+      groups = Arrays.copyOf(groups, Math.max(groups.length, slotCount / 3 * groupWordCount));
     } else {
       Arrays.fill(slots, 0, slotCount, 0);
     }

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.rollup;
 
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
@@ -10,6 +11,7 @@ import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.row.DimensionMask;
 import com.caravel.adrollup.store.row.Sections;
+import com.caravel.adrollup.store.segment.ColumnList;
 import com.caravel.adrollup.store.segment.Columns;
 import com.caravel.adrollup.store.segment.EventTable;
 import com.caravel.adrollup.store.segment.SummaryFile;
@@ -17,6 +19,7 @@ import com.caravel.adrollup.store.segment.TableScan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -39,8 +42,16 @@ public final class RollupFile implements SummaryFile {
 
   private static final int SECTION_SHIFT = DimensionMask.BIT_COUNT + GRAIN_BITS + 1;
 
-  /** The footer. The times are the inclusive bounds of the raw rows. */
-  record Metadata(TableLocation directory, long minTimeMs, long maxTimeMs) {}
+  /**
+   * The footer. The times are the inclusive bounds of the raw rows.
+   *
+   * @param declared the further columns of every rollup; empty before format version 6
+   */
+  record Metadata(TableLocation directory, long minTimeMs, long maxTimeMs, ColumnList declared) {
+    Metadata {
+      declared = Objects.requireNonNullElse(declared, ColumnList.EMPTY);
+    }
+  }
 
   private final DataFile file;
   private final Metadata metadata;
@@ -77,18 +88,16 @@ public final class RollupFile implements SummaryFile {
     };
   }
 
-  /** Returns a scan of a whole rollup table, given the inclusive time bounds of its raw rows. */
-  private static TableScan createScan(
-      Table table,
-      Dictionary dictionary,
-      int sectionId,
-      long advertiser,
-      CellGrid cells,
-      long minTimeMs,
-      long maxTimeMs) {
+  /** Returns a scan of a whole rollup table. */
+  private TableScan createScan(Table table, int sectionId, long advertiser, CellGrid cells) {
     return new TableScan(
         new EventTable(
-            table, dictionary, true, cells.getCellStart(minTimeMs), cells.getCellStart(maxTimeMs)),
+            table,
+            dictionary,
+            true,
+            cells.getCellStart(getMinTimeMs()),
+            cells.getCellStart(getMaxTimeMs()),
+            metadata.declared()),
         advertiser,
         Sections.isRetraction(sectionId),
         0,
@@ -97,6 +106,10 @@ public final class RollupFile implements SummaryFile {
 
   public Dictionary getDictionary() {
     return dictionary;
+  }
+
+  public List<Measure> listDeclaredMeasures() {
+    return metadata.declared().measures();
   }
 
   public long getMinTimeMs() {
@@ -148,14 +161,7 @@ public final class RollupFile implements SummaryFile {
             new Rollup(
                 dimensionMask,
                 cells,
-                createScan(
-                    openTable(buffers, entry),
-                    dictionary,
-                    sectionId,
-                    advertiser,
-                    cells,
-                    metadata.minTimeMs(),
-                    metadata.maxTimeMs())));
+                createScan(openTable(buffers, entry), sectionId, advertiser, cells)));
       }
     }
     return rollups;
@@ -168,6 +174,6 @@ public final class RollupFile implements SummaryFile {
             directory.getValue(buffers, OFFSET_COLUMN, entry),
             directory.getValue(buffers, LENGTH_COLUMN, entry),
             (int) directory.getValue(buffers, ROW_COUNT_COLUMN, entry),
-            Columns.ROLLUP_COLUMN_COUNT));
+            Columns.ROLLUP_COLUMN_COUNT + listDeclaredMeasures().size()));
   }
 }

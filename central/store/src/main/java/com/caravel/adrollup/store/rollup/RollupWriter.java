@@ -1,19 +1,23 @@
 package com.caravel.adrollup.store.rollup;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.column.TableLocation;
 import com.caravel.adrollup.store.column.TableWriter;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.DataFileWriter;
 import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.segment.ColumnList;
 import com.caravel.adrollup.store.segment.Columns;
 import com.caravel.adrollup.store.segment.TableScan;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 
@@ -25,6 +29,8 @@ public final class RollupWriter implements Closeable {
   /** The estimated heap use of one group of the time cell that is being aggregated. */
   private static final int BYTES_PER_CELL_GROUP = 160;
 
+  private static final int BYTES_PER_DECLARED_SUM = 20;
+
   private final StoreDirectory directory;
   private final Dictionary dictionary;
   private final long minTimeMs;
@@ -34,18 +40,22 @@ public final class RollupWriter implements Closeable {
 
   private final DataFileWriter file;
   private final ReadBuffers buffers;
-  private final TableWriter table = new TableWriter(Columns.ROLLUP_COLUMN_COUNT, Integer.MAX_VALUE);
-  private final CellAggregator aggregator = new CellAggregator();
+  private final List<Measure> declaredMeasures;
+  private final TableWriter table;
+  private final CellAggregator aggregator;
 
   private final List<long[]> directoryEntries = new ArrayList<>();
 
   /**
    * Starts a file for rows with times in [minTimeMs, maxTimeMs]. One time cell may take
    * memoryBytes.
+   *
+   * @param measures include all that the inputs have
    */
   public RollupWriter(
       StoreDirectory directory,
       Dictionary dictionary,
+      Collection<Measure> measures,
       long minTimeMs,
       long maxTimeMs,
       long memoryBytes)
@@ -57,6 +67,10 @@ public final class RollupWriter implements Closeable {
 
     this.memoryBytes = memoryBytes;
     buffers = createBuffers(memoryBytes);
+    declaredMeasures = measures.stream().filter(Measure::isDeclared).distinct().sorted().toList();
+    table =
+        new TableWriter(Columns.ROLLUP_COLUMN_COUNT + declaredMeasures.size(), Integer.MAX_VALUE);
+    aggregator = new CellAggregator(declaredMeasures);
     file = new DataFileWriter(directory, RollupFile.EXTENSION);
   }
 
@@ -91,7 +105,12 @@ public final class RollupWriter implements Closeable {
       try {
         location =
             writeUnboundedTable(
-                sources, key, grid, Table.BLOCK_ROW_COUNT, memoryBytes / BYTES_PER_CELL_GROUP);
+                sources,
+                key,
+                grid,
+                Table.BLOCK_ROW_COUNT,
+                memoryBytes
+                    / (BYTES_PER_CELL_GROUP + BYTES_PER_DECLARED_SUM * declaredMeasures.size()));
       } catch (ArithmeticException e) {
         // One row per source row cannot overflow.
         location = writeUnboundedTable(sources, key, grid, 1, 0);
@@ -106,9 +125,18 @@ public final class RollupWriter implements Closeable {
     directoryEntries.sort(Comparator.comparingLong(entry -> entry[Table.KEY_COLUMN]));
     TableLocation location =
         TableWriter.writeRows(file, RollupFile.DIRECTORY_COLUMN_COUNT, directoryEntries);
+    int typeMask =
+        declaredMeasures.stream()
+            .filter(Measure::isCount)
+            .mapToInt(count -> 1 << count.getTypeCode())
+            .sum();
+    ColumnList declared =
+        new ColumnList(Columns.ROLLUP_COLUMN_COUNT, List.of(), declaredMeasures, typeMask);
     return RollupFile.open(
         directory,
-        file.finishFile(new RollupFile.Metadata(location, minTimeMs, maxTimeMs)),
+        file.finishFile(
+            new RollupFile.Metadata(location, minTimeMs, maxTimeMs, declared),
+            DataFile.MAX_FORMAT_VERSION),
         dictionary);
   }
 

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.version;
 
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.cube.CubeFile;
@@ -15,6 +16,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -116,6 +119,16 @@ public record Partition(
   /** Returns the number of raw rows of all kinds. */
   public long getRowCount() {
     return mapSegments(metadata -> metadata.rows().rowCount()).sum();
+  }
+
+  /** Returns the measures that the rows may have, ascending. They include the built-in ones. */
+  public SortedSet<Measure> getMeasures() {
+    SortedSet<Measure> measures = new TreeSet<>(Measure.BUILT_IN);
+    segments.forEach(segment -> measures.addAll(segment.getMeasures()));
+    if (rollups instanceof RollupFile file) {
+      measures.addAll(file.listDeclaredMeasures());
+    }
+    return measures;
   }
 
   public long getRetractionCount() {
