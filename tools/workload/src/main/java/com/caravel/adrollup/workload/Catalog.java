@@ -2,6 +2,7 @@ package com.caravel.adrollup.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.caravel.adrollup.model.schema.Schema;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -104,6 +105,7 @@ public final class Catalog {
 
   private final long seed;
   private final boolean hasPageUrls;
+  private final boolean isWide;
   private final int sliceStep;
   private final AliasSampler publisherSampler;
   // Both caches are filled without locking: entries are immutable and a pure function of the index.
@@ -125,11 +127,29 @@ public final class Catalog {
    * #getSliceShare} of the events, its keys repeat as often as those of the whole catalog.
    */
   public Catalog(long seed, boolean hasPageUrls, int sliceStep) {
+    this(seed, hasPageUrls, sliceStep, /* isWide= */ false);
+  }
+
+  private Catalog(long seed, boolean hasPageUrls, int sliceStep, boolean isWide) {
+    this.isWide = isWide;
     this.sliceStep = sliceStep;
     publisherSampler =
         sliceStep == 1 ? PUBLISHER_SAMPLER : new AliasSampler(weighPublishers(sliceStep));
     this.seed = seed;
     this.hasPageUrls = hasPageUrls;
+  }
+
+  /** Returns this catalog for events that also have the fields of {@link WideSchema}. */
+  public Catalog withWideSchema() {
+    return new Catalog(seed, hasPageUrls, sliceStep, /* isWide= */ true);
+  }
+
+  public Schema getSchema() {
+    return isWide ? WideSchema.SCHEMA : Schema.BUILT_IN;
+  }
+
+  boolean isWide() {
+    return isWide;
   }
 
   public long getSeed() {

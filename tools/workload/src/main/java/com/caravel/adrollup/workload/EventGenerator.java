@@ -103,7 +103,11 @@ public final class EventGenerator {
     long idLowBits = random.nextLong();
     long idHighBits = random.nextLong();
     IdFormat idFormat = ID_FORMATS[ID_FORMAT_SAMPLER.sampleIndex(random.nextLong())];
-    EventType type = EventType.fromCode(TYPE_SAMPLER.sampleIndex(random.nextLong()));
+    EventType builtInType = EventType.fromCode(TYPE_SAMPLER.sampleIndex(random.nextLong()));
+    EventType type =
+        catalog.isWide()
+            ? WideSchema.sampleType(builtInType, new IndexedRandom(idLowBits, 0))
+            : builtInType;
     Catalog.Ad ad =
         catalog.sampleAd(rankMapping.applyAsInt(catalog.sampleAdvertiserRank(random)), random);
     Catalog.Placement placement = catalog.samplePlacement(random);
@@ -123,7 +127,8 @@ public final class EventGenerator {
         catalog.sampleRegion(placement, random),
         catalog.sampleClient(random),
         costMicros,
-        type == EventType.CONVERSION ? 10_000L * (100 + random.nextInt(20_000)) : 0);
+        type == EventType.CONVERSION ? 10_000L * (100 + random.nextInt(20_000)) : 0,
+        catalog.isWide());
   }
 
   /** Late events have a median lateness of 6 hours, and reach every hour of the 48. */

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.workload;
 
+import com.caravel.adrollup.model.event.DeclaredValues;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import java.util.HexFormat;
@@ -17,7 +18,8 @@ record GeneratedEvent(
     Catalog.Region region,
     Catalog.Client client,
     long costMicros,
-    long revenueMicros) {
+    long revenueMicros,
+    boolean isWide) {
   enum IdFormat {
     UUID_TEXT,
     HEX,
@@ -56,6 +58,9 @@ record GeneratedEvent(
         costMicros,
         revenueMicros,
         0,
-        false);
+        false,
+        "",
+        Event.UNKNOWN_SAVE_TIME,
+        isWide ? WideSchema.sampleValues(this) : DeclaredValues.NONE);
   }
 }

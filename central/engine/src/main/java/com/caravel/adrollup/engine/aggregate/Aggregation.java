@@ -50,11 +50,12 @@ public record Aggregation(
 
   /**
    * Collects the groups and applies {@code finisher}. Sums in 64 bits first, and starts again with
-   * wide sums if the values could overflow that.
+   * wide sums if the values could overflow that. Only the groups of a wide layout can be tested and
+   * ordered by formulas.
    */
   <T> CompletableFuture<T> run(Function<QueryContext, CompletableFuture<T>> finisher) {
     MemoryQuota.Account memory = scans.getMemory().openSibling();
-    return runWithLayout(false, memory)
+    return runWithLayout(query.selectsByFormula(), memory)
         .exceptionallyCompose(
             failure ->
                 Futures.unwrap(failure) instanceof ScanPass.SumOverflowException

@@ -2,6 +2,7 @@ package com.caravel.adrollup.engine.aggregate;
 
 import com.caravel.adrollup.engine.scan.RowBatch;
 import com.caravel.adrollup.engine.schedule.Job;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.query.Metric;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -13,13 +14,13 @@ import java.util.concurrent.CompletableFuture;
 final class CellBounds {
   private static final int CELLS_PER_TASK = 8192;
 
-  private final int sumIndex;
+  private final Measure measure;
   private final int cellCount;
   private final WorkerArrays arrays;
   private long[] totals = new long[0];
 
   CellBounds(Metric metric, ArrayPool pool, int cellCount, int workerCount) {
-    this.sumIndex = Metric.SUMS.indexOf(metric);
+    measure = metric.getMeasure();
     this.cellCount = cellCount;
     arrays = new WorkerArrays(pool, workerCount, cellCount);
   }
@@ -32,7 +33,7 @@ final class CellBounds {
     addValues(
         arrays.getArray(workerIndex),
         cells,
-        batch.readMeasure(sumIndex),
+        batch.readMeasure(measure),
         batch.getSelectedCount(),
         batch.getScan().isRetraction() ? -1 : 1);
   }

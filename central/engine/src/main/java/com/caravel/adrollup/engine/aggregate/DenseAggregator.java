@@ -27,16 +27,18 @@ final class DenseAggregator implements Aggregator {
 
   /** Which rows are summed in single words. */
   enum Packing {
-    NONE(0),
+    NONE,
     /** See {@link PackedImpressions}. */
-    IMPRESSIONS(1),
+    IMPRESSIONS,
     /** See {@link PackedSums}. */
-    EVENTS(PackedSums.PLANE_COUNT);
+    EVENTS;
 
-    final int wordsPerKey;
-
-    Packing(int wordsPerKey) {
-      this.wordsPerKey = wordsPerKey;
+    int countWordsPerKey(SumLayout layout) {
+      return switch (this) {
+        case NONE -> 0;
+        case IMPRESSIONS -> 1;
+        case EVENTS -> PackedSums.countPlanes(layout);
+      };
     }
   }
 
@@ -62,14 +64,15 @@ final class DenseAggregator implements Aggregator {
       int keySpace,
       int workerCount,
       Packing packing) {
-    this.packing = packing;
+    int wordsPerKey = packing.countWordsPerKey(layout);
+    this.packing = wordsPerKey == 0 ? Packing.NONE : packing;
     this.firstKey = firstKey;
     this.layout = layout;
     this.keySpace = keySpace;
     copyCount = keySpace <= MAX_COPIED_KEY_SPACE ? COPY_COUNT : 1;
     slotCount = copyCount * keySpace + COPY_COUNT;
     arrays = new WorkerArrays(pool, workerCount, slotCount * layout.stride);
-    packedArrays = new WorkerArrays(pool, workerCount, slotCount * packing.wordsPerKey);
+    packedArrays = new WorkerArrays(pool, workerCount, slotCount * wordsPerKey);
     packedSums = new PackedSums[workerCount];
     packedImpressions = new PackedImpressions[workerCount];
   }

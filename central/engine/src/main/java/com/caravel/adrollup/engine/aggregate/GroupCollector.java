@@ -137,7 +137,7 @@ final class GroupCollector {
       return;
     }
     int rankColumn =
-        rankReader != null && isRankDescending && Metric.SUMS.contains(rankReader.metric())
+        rankReader != null && isRankDescending && rankReader.metric().hasMeasure()
             ? rankReader.numeratorColumn()
             : -1;
     for (int group = 0; group < groupCount; group++) {
@@ -247,7 +247,7 @@ final class GroupCollector {
         return true;
       }
     }
-    return nonZeroSums.length == 0 && SumLayout.hasEvents(sums, offset);
+    return nonZeroSums.length == 0 && layout.hasEvents(sums, offset);
   }
 
   private boolean satisfiesConditions(long[] sums, int offset) {

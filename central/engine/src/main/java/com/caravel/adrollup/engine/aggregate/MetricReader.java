@@ -9,10 +9,11 @@ import com.caravel.adrollup.model.query.Metric;
  *
  * @param denominatorColumn -1 unless the metric is a ratio
  */
-record MetricReader(Metric metric, int numeratorColumn, int denominatorColumn) {
+record MetricReader(Metric metric, SumLayout layout, int numeratorColumn, int denominatorColumn) {
   static MetricReader of(Metric metric, SumLayout layout) {
     return new MetricReader(
         metric,
+        layout,
         layout.getColumn(metric.getNumerator()),
         metric.isRatio() ? layout.getColumn(metric.getDenominator()) : -1);
   }
@@ -21,14 +22,14 @@ record MetricReader(Metric metric, int numeratorColumn, int denominatorColumn) {
   long readRank(long[] sums, int offset, boolean descending) {
     long value =
         denominatorColumn < 0
-            ? SumLayout.readSum(sums, offset, numeratorColumn)
+            ? layout.readSum(sums, offset, numeratorColumn)
             : ResultFinisher.encodeRatio(readRatio(sums, offset), descending);
     return descending ? ~value : value;
   }
 
   boolean satisfiesCondition(CompiledCondition condition, long[] sums, int offset) {
     return denominatorColumn < 0
-        ? condition.acceptsSum(SumLayout.readSum(sums, offset, numeratorColumn))
+        ? condition.acceptsSum(layout.readSum(sums, offset, numeratorColumn))
         : condition.acceptsRatio(readRatio(sums, offset));
   }
 

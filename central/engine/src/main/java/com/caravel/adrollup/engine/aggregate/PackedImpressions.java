@@ -35,7 +35,8 @@ final class PackedImpressions {
   static boolean acceptsBatch(SumLayout layout, RowBatch batch) {
     return layout.addsTypedRows(batch)
         && batch.getScan().getTypeCode() == TYPE_CODE
-        && !layout.hasSecondAmount(batch);
+        && !layout.hasSecondAmount(batch)
+        && layout.declaredAmounts.length == 0;
   }
 
   /**
@@ -44,7 +45,7 @@ final class PackedImpressions {
    */
   boolean tryAddBatch(RowBatch batch, int[] keys, Supplier<long[]> sums) {
     int count = batch.getSelectedCount();
-    long[] counts = batch.readMeasure(TYPE_CODE);
+    long[] counts = batch.readCounts();
     long[] amounts = layout.readAmount(batch, 0);
     long addedCount = sumValues(counts, count);
     long addedAmount = sumValues(amounts, count);

@@ -1,16 +1,22 @@
 package com.caravel.adrollup.engine.aggregate;
 
 import com.caravel.adrollup.engine.scan.RowBatch;
+import com.caravel.adrollup.model.event.EventType;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * One worker's sums of raw events by dense key. A word holds {@code count << 42} plus the first
  * amount, and each event type has its own plane of words. Nearly all events are impressions, so a
- * row costs one addition and a group takes 8 bytes of cache. A last plane holds the second amount.
- * Not thread-safe.
+ * row costs one addition and a group takes 8 bytes of cache. A further plane holds the second
+ * amount, and a last one all declared types, if the rows have any. Not thread-safe.
  */
 final class PackedSums {
-  static final int PLANE_COUNT = SumLayout.COUNT_COLUMNS + 1;
+  private static final int DECLARED_PLANE = SumLayout.COUNT_COLUMNS + 1;
+  private static final int[] PLANES_BY_TYPE =
+      IntStream.range(0, EventType.MAX_COUNT)
+          .map(code -> code < SumLayout.COUNT_COLUMNS ? code : DECLARED_PLANE)
+          .toArray();
   private static final int COUNT_SHIFT = 42;
   private static final long ONE_EVENT = 1L << COUNT_SHIFT;
   private static final long MAX_MAGNITUDE = ONE_EVENT / 2 - 1;
@@ -25,11 +31,21 @@ final class PackedSums {
   private int rowCount;
   private long magnitudeUnits;
 
-  /** Uses the first {@code PLANE_COUNT * keyCount} elements of {@code words}, which must be 0. */
+  /**
+   * Uses the first {@code countPlanes(layout) * keyCount} elements of {@code words}, which must be
+   * 0.
+   */
   PackedSums(SumLayout layout, long[] words, int keyCount) {
     this.layout = layout;
     this.words = words;
     this.keyCount = keyCount;
+  }
+
+  /** Returns the words for each key, or 0 if layout has sums that cannot be packed. */
+  static int countPlanes(SumLayout layout) {
+    return layout.declaredAmounts.length > 0 || layout.getDeclaredCountCount() > 1
+        ? 0
+        : DECLARED_PLANE + layout.getDeclaredCountCount();
   }
 
   /**
@@ -49,7 +65,11 @@ final class PackedSums {
       SumLayout.addSparseColumn(
           words, keys, SumLayout.COUNT_COLUMNS * keyCount, layout.readAmount(batch, 1), count, 1);
     }
-    selectPlanes(keys, batch.readTypeCodes(), keyCount, count);
+    selectPlanes(
+        keys,
+        batch.mayHaveDeclaredTypes() ? batch.mapTypeCodes(PLANES_BY_TYPE) : batch.readTypeCodes(),
+        keyCount,
+        count);
     addEvents(words, keys, amounts, count);
     return true;
   }
@@ -64,22 +84,28 @@ final class PackedSums {
    */
   void addTo(long[] sums, int startKey, int endKey) {
     int stride = layout.stride;
+    boolean hasDeclaredTypes = layout.getDeclaredCountCount() > 0;
     for (int key = startKey; key < endKey; key++) {
       long impressions = words[key];
       long clicks = words[keyCount + key];
       long conversions = words[2 * keyCount + key];
-      if ((impressions | clicks | conversions) != 0) {
+      long declared = hasDeclaredTypes ? words[DECLARED_PLANE * keyCount + key] : 0;
+      if ((impressions | clicks | conversions | declared) != 0) {
         int offset = (key - startKey) * stride;
         addWord(impressions, sums, offset, 0);
         addWord(clicks, sums, offset, 1);
         addWord(conversions, sums, offset, 2);
-        sums[offset + stride - 1] += words[SumLayout.COUNT_COLUMNS * keyCount + key];
+        if (hasDeclaredTypes) {
+          addWord(declared, sums, offset, layout.firstDeclaredCount);
+        }
+        sums[offset + layout.getSecondAmountColumn()] +=
+            words[SumLayout.COUNT_COLUMNS * keyCount + key];
       }
     }
   }
 
   void clear() {
-    Arrays.fill(words, 0, PLANE_COUNT * keyCount, 0);
+    Arrays.fill(words, 0, countPlanes(layout) * keyCount, 0);
     rowCount = 0;
     magnitudeUnits = 0;
   }

@@ -69,7 +69,7 @@ final class QueryContext {
     scans = aggregation.scans().withMemory(memory);
     job = aggregation.job();
     resources = aggregation.resources();
-    layout = new SumLayout(query, wide);
+    layout = new SumLayout(query, scans.getTypeMask(), wide);
     encoder =
         new KeyEncoder(query, scans, resources.tuning.maxKeySpace(), resources.maxPassBytes / 3);
     sampleDivisor = aggregation.sampleDivisor();

@@ -8,14 +8,16 @@ import java.lang.foreign.ValueLayout;
  * A page of records that are sorted by partition. A record is a 64-bit key and a 64-bit increment:
  *
  * <pre>
- * amount:i44 count:u16 tag:u4   tag below 3: count for that column, and the first amount
- * value:i60 tag:u4              otherwise: value for column tag - 3
+ * amount:i44 count:u16 tag:u4   tag below 15: count for that column, and the first amount
+ * value:i53 column:u7 tag:u4    otherwise: value for that column
  * </pre>
  */
 final class SpillRun {
   static final int RECORD_BYTES = 2 * Long.BYTES;
   static final int MAX_PARTITION_BITS = 9;
   static final int TAG_BITS = 4;
+  static final int VALUE_TAG = (1 << TAG_BITS) - 1;
+  static final int VALUE_SHIFT = TAG_BITS + 7;
   static final int AMOUNT_SHIFT = 20;
   static final long MAX_COUNT = 0xFFFF;
 
@@ -64,12 +66,13 @@ final class SpillRun {
 
   /** Adds {@code increment} to the group whose sums start at {@code offset}. */
   static void applyIncrement(long increment, long[] sums, int offset) {
-    int tag = (int) increment & ((1 << TAG_BITS) - 1);
-    if (tag < SumLayout.COUNT_COLUMNS) {
+    int tag = (int) increment & VALUE_TAG;
+    if (tag != VALUE_TAG) {
       sums[offset + tag] += (increment >> TAG_BITS) & MAX_COUNT;
       sums[offset + SumLayout.FIRST_AMOUNT_COLUMN] += increment >> AMOUNT_SHIFT;
     } else {
-      sums[offset + tag - SumLayout.COUNT_COLUMNS] += increment >> TAG_BITS;
+      sums[offset + (((int) increment & ((1 << VALUE_SHIFT) - 1)) >> TAG_BITS)] +=
+          increment >> VALUE_SHIFT;
     }
   }
 

@@ -1,12 +1,13 @@
 package com.caravel.adrollup.engine.aggregate;
 
 import com.caravel.adrollup.engine.scan.RowBatch;
+import com.caravel.adrollup.model.event.Measure;
 import java.util.List;
 import java.util.stream.LongStream;
 
 /** One worker's buffer of the records that {@link SpillRun} defines. Not thread-safe. */
 final class SpillWriter {
-  private static final long MAX_VALUE = Long.MAX_VALUE >> SpillRun.TAG_BITS;
+  private static final long MAX_VALUE = Long.MAX_VALUE >> SpillRun.VALUE_SHIFT;
 
   private static final long[] ONES =
       LongStream.range(0, RowBatch.MAX_CAPACITY).map(_ -> 1).toArray();
@@ -45,29 +46,35 @@ final class SpillWriter {
    */
   void writeEvents(RowBatch batch, long[] batchKeys) {
     int count = batch.getSelectedCount();
-    int[] types = batch.readTypeCodes();
+    int[] countColumns = layout.readCountColumns(batch);
     long[] amounts = layout.readAmount(batch, 0);
-    long[] counts = batch.isClustered() ? batch.readMeasure(types[0]) : ONES;
-    if (!tryAppendEvents(batchKeys, types, counts, amounts, count)) {
+    long[] counts = batch.isClustered() ? batch.readCounts() : ONES;
+    if (!tryAppendEvents(batchKeys, countColumns, counts, amounts, count)) {
       for (int row = 0; row < count; row++) {
-        writeCountAndAmount(batchKeys[row], types[row], counts[row], amounts[row]);
+        writeCountAndAmount(batchKeys[row], countColumns[row], counts[row], amounts[row]);
       }
     }
-    if (!layout.hasSecondAmount(batch)) {
-      return;
+    if (layout.hasSecondAmount(batch)) {
+      writeValues(batchKeys, layout.getSecondAmountColumn(), layout.readAmount(batch, 1), count);
     }
-    long[] secondAmounts = layout.readAmount(batch, 1);
-    for (int row = SumLayout.findNonZero(secondAmounts, 0, count);
+    for (Measure amount : layout.declaredAmounts) {
+      writeValues(batchKeys, layout.getColumn(amount), batch.readMeasure(amount), count);
+    }
+  }
+
+  private void writeValues(long[] batchKeys, int column, long[] values, int count) {
+    for (int row = SumLayout.findNonZero(values, 0, count);
         row < count;
-        row = SumLayout.findNonZero(secondAmounts, row + 1, count)) {
-      writeValue(batchKeys[row], SumLayout.FIRST_AMOUNT_COLUMN + 1, secondAmounts[row]);
+        row = SumLayout.findNonZero(values, row + 1, count)) {
+      writeValue(batchKeys[row], column, values[row]);
     }
   }
 
   /** Appends one record per row without branches, unless the buffer or a record is too small. */
   private boolean tryAppendEvents(
-      long[] batchKeys, int[] types, long[] counts, long[] amounts, int count) {
-    if (size + count > keys.length) {
+      long[] batchKeys, int[] countColumns, long[] counts, long[] amounts, int count) {
+    if (size + count > keys.length
+        || layout.firstDeclaredCount + layout.getDeclaredCountCount() > SpillRun.VALUE_TAG) {
       return false;
     }
     long lostBits = 0;
@@ -75,7 +82,7 @@ final class SpillWriter {
       long shiftedAmount = amounts[row] << SpillRun.AMOUNT_SHIFT;
       lostBits |= (shiftedAmount >> SpillRun.AMOUNT_SHIFT) ^ amounts[row];
       lostBits |= counts[row] & ~SpillRun.MAX_COUNT;
-      batchIncrements[row] = shiftedAmount | (counts[row] << SpillRun.TAG_BITS) | types[row];
+      batchIncrements[row] = shiftedAmount | (counts[row] << SpillRun.TAG_BITS) | countColumns[row];
     }
     if (lostBits != 0) {
       return false;
@@ -109,7 +116,9 @@ final class SpillWriter {
 
   private void writeCountAndAmount(long key, int countColumn, long count, long amount) {
     long shiftedAmount = amount << SpillRun.AMOUNT_SHIFT;
-    if ((count & ~SpillRun.MAX_COUNT) == 0 && shiftedAmount >> SpillRun.AMOUNT_SHIFT == amount) {
+    if (countColumn < SpillRun.VALUE_TAG
+        && (count & ~SpillRun.MAX_COUNT) == 0
+        && shiftedAmount >> SpillRun.AMOUNT_SHIFT == amount) {
       appendRecord(key, shiftedAmount | (count << SpillRun.TAG_BITS) | countColumn);
     } else {
       writeValue(key, countColumn, count);
@@ -121,7 +130,11 @@ final class SpillWriter {
     long remaining = value;
     while (remaining != 0) {
       long part = Math.clamp(remaining, -MAX_VALUE, MAX_VALUE);
-      appendRecord(key, (part << SpillRun.TAG_BITS) | (column + SumLayout.COUNT_COLUMNS));
+      appendRecord(
+          key,
+          (part << SpillRun.VALUE_SHIFT)
+              | ((long) column << SpillRun.TAG_BITS)
+              | SpillRun.VALUE_TAG);
       remaining -= part;
     }
   }

@@ -2,18 +2,22 @@ package com.caravel.adrollup.engine.aggregate;
 
 import com.caravel.adrollup.engine.result.SumColumn;
 import com.caravel.adrollup.engine.scan.RowBatch;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
 /**
  * The columns of a group's running sums, which are stored row by row in a {@code long[]}: three
- * counts, indexed by event type, then the amounts that the query needs. In a wide layout an amount
- * is three limbs of 21, 21 and 22 bits that are summed separately, so plain additions stay exact
- * for 2^41 rows. Immutable.
+ * counts, indexed by the built-in event types; the built-in amounts that the query needs; one count
+ * for the declared types that it does not name, if the rows have any; and its declared counts and
+ * amounts. In a wide layout an amount is three limbs of 21, 21 and 22 bits that are summed
+ * separately, so plain additions stay exact for 2^41 rows. Immutable.
  */
 final class SumLayout {
   static final int COUNT_COLUMNS = 3;
@@ -32,53 +36,104 @@ final class SumLayout {
   final boolean wide;
   private final Set<Metric> requiredSums;
 
-  /** The index in {@link Metric#SUMS} of each amount. */
-  private final int[] amountSumIndexes;
+  /** The built-in amounts, which the kernels add together with the counts. */
+  private final Measure[] amounts;
 
-  SumLayout(ReportQuery query, boolean wide) {
+  /** The declared amounts, which follow all other columns. */
+  final Measure[] declaredAmounts;
+
+  /** The counts of declared types are in the columns [firstDeclaredCount, firstDeclaredAmount). */
+  final int firstDeclaredCount;
+
+  private final int firstDeclaredAmount;
+  private final int limbCount;
+
+  /** By type code, the column of its count. */
+  private final int[] countColumns = new int[EventType.MAX_COUNT];
+
+  /** Creates the layout for rows that have only the types with bits in {@code typeMask}. */
+  SumLayout(ReportQuery query, int typeMask, boolean wide) {
     this.wide = wide;
+    limbCount = wide ? LIMB_COUNT : 1;
     requiredSums = query.getRequiredSums();
-    amountSumIndexes =
-        requiredSums.stream()
-            .mapToInt(Metric.SUMS::indexOf)
-            .filter(index -> index >= COUNT_COLUMNS)
-            .sorted()
-            .toArray();
-    stride = COUNT_COLUMNS + Math.max(1, amountSumIndexes.length * (wide ? LIMB_COUNT : 1));
+    List<Measure> measures =
+        requiredSums.stream().filter(Metric::hasMeasure).map(Metric::getMeasure).sorted().toList();
+    amounts =
+        measures.stream()
+            .filter(sum -> !sum.isCount() && !sum.isDeclared())
+            .toArray(Measure[]::new);
+    declaredAmounts =
+        measures.stream().filter(sum -> !sum.isCount() && sum.isDeclared()).toArray(Measure[]::new);
+    List<Measure> declaredCounts =
+        measures.stream().filter(sum -> sum.isCount() && sum.isDeclared()).toList();
+    int namedMask =
+        declaredCounts.stream()
+            .mapToInt(count -> 1 << count.getTypeCode())
+            .reduce(EventType.BUILT_IN_MASK, (first, second) -> first | second);
+    firstDeclaredCount = COUNT_COLUMNS + Math.max(1, amounts.length * limbCount);
+    Arrays.setAll(countColumns, code -> code < COUNT_COLUMNS ? code : firstDeclaredCount);
+    int column = firstDeclaredCount + ((typeMask & ~namedMask) == 0 ? 0 : 1);
+    for (Measure count : declaredCounts) {
+      countColumns[count.getTypeCode()] = column++;
+    }
+    firstDeclaredAmount = column;
+    stride = firstDeclaredAmount + declaredAmounts.length * limbCount;
   }
 
   /** Reads a result of {@link #getColumn} in the group at {@code offset}. */
-  static long readSum(long[] sums, int offset, int column) {
-    return column == EVENTS_COLUMN
-        ? sums[offset] + sums[offset + 1] + sums[offset + 2]
-        : sums[offset + column];
+  long readSum(long[] sums, int offset, int column) {
+    if (column != EVENTS_COLUMN) {
+      return sums[offset + column];
+    }
+    long total = sums[offset] + sums[offset + 1] + sums[offset + 2];
+    for (int count = firstDeclaredCount; count < firstDeclaredAmount; count++) {
+      total += sums[offset + count];
+    }
+    return total;
   }
 
   /** Returns the column of a required sum, or of its lowest limb. */
   int getColumn(Metric sum) {
-    if (sum == Metric.EVENTS) {
-      return EVENTS_COLUMN;
+    return sum == Metric.EVENTS ? EVENTS_COLUMN : getColumn(sum.getMeasure());
+  }
+
+  int getColumn(Measure measure) {
+    if (measure.isCount()) {
+      return countColumns[measure.getTypeCode()];
     }
-    int sumIndex = Metric.SUMS.indexOf(sum);
-    return sumIndex < COUNT_COLUMNS
-        ? sumIndex
-        : FIRST_AMOUNT_COLUMN
-            + Arrays.binarySearch(amountSumIndexes, sumIndex) * (wide ? LIMB_COUNT : 1);
+    return measure.isDeclared()
+        ? firstDeclaredAmount + Arrays.binarySearch(declaredAmounts, measure) * limbCount
+        : FIRST_AMOUNT_COLUMN + Arrays.binarySearch(amounts, measure) * limbCount;
+  }
+
+  /** Returns the number of columns that count declared types. */
+  int getDeclaredCountCount() {
+    return firstDeclaredAmount - firstDeclaredCount;
+  }
+
+  /** Returns the column that receives the second built-in amount, which is 0 if there is none. */
+  int getSecondAmountColumn() {
+    return firstDeclaredCount - 1;
+  }
+
+  /** Reads the column of each raw or clustered row's count. */
+  int[] readCountColumns(RowBatch batch) {
+    return batch.mayHaveDeclaredTypes() ? batch.mapTypeCodes(countColumns) : batch.readTypeCodes();
   }
 
   /** Returns whether {@code sum} is not 0 in the group at {@code offset}. */
   boolean isNonZero(Metric sum, long[] sums, int offset) {
     int column = getColumn(sum);
-    int limbCount = wide && column >= FIRST_AMOUNT_COLUMN ? LIMB_COUNT : 1;
+    int limbs = countLimbs(sum);
     long value = sums[offset + column];
-    for (int limb = 1; limb < limbCount && Long.numberOfTrailingZeros(value) >= LIMB_BITS; limb++) {
+    for (int limb = 1; limb < limbs && Long.numberOfTrailingZeros(value) >= LIMB_BITS; limb++) {
       value = (value >> LIMB_BITS) + sums[offset + column + limb];
     }
     return value != 0;
   }
 
   int getAmountCount() {
-    return amountSumIndexes.length;
+    return amounts.length;
   }
 
   /** Returns whether the layout has both amounts, and {@code batch} may have the second. */
@@ -88,9 +143,7 @@ final class SumLayout {
 
   /** Reads the amount at {@code amountIndex}, or zeros if the layout has no such amount. */
   long[] readAmount(RowBatch batch, int amountIndex) {
-    return amountIndex < amountSumIndexes.length
-        ? batch.readMeasure(amountSumIndexes[amountIndex])
-        : ZEROS;
+    return amountIndex < amounts.length ? batch.readMeasure(amounts[amountIndex]) : ZEROS;
   }
 
   /** Returns true if each row of {@code batch} adds one event and whole amounts. */
@@ -130,8 +183,12 @@ final class SumLayout {
     return end;
   }
 
-  static boolean hasEvents(long[] sums, int offset) {
-    return (sums[offset] | sums[offset + 1] | sums[offset + 2]) != 0;
+  boolean hasEvents(long[] sums, int offset) {
+    long bits = sums[offset] | sums[offset + 1] | sums[offset + 2];
+    for (int count = firstDeclaredCount; count < firstDeclaredAmount; count++) {
+      bits |= sums[offset + count];
+    }
+    return bits != 0;
   }
 
   /**
@@ -143,44 +200,35 @@ final class SumLayout {
     int[] offsets = groups;
     multiplyInts(offsets, stride, count);
     long sign = batch.getScan().isRetraction() ? -1 : 1;
+    addAmounts(batch, declaredAmounts, offsets, sums, sign);
     if (addsPlainEvents(batch) || (!wide && batch.isClustered())) {
       if (batch.isClustered()) {
-        int typeCode = batch.getScan().getTypeCode();
         addTypedRows(
             sums,
             offsets,
-            typeCode,
-            batch.readMeasure(typeCode),
+            countColumns[batch.getScan().getTypeCode()],
+            batch.readCounts(),
             readAmount(batch, 0),
             count,
             sign);
       } else {
-        addEvents(sums, offsets, batch.readTypeCodes(), readAmount(batch, 0), count);
+        addEvents(sums, offsets, readCountColumns(batch), readAmount(batch, 0), count);
       }
       if (hasSecondAmount(batch)) {
         addSparseColumn(sums, offsets, FIRST_AMOUNT_COLUMN + 1, readAmount(batch, 1), count, sign);
       }
       return;
     }
+    int typeMask = batch.getScan().getTypeMask();
     if (!wide && sign > 0) {
       addRollupRows(batch, offsets, sums);
-      return;
+      typeMask &= ~EventType.BUILT_IN_MASK;
+    } else {
+      addAmounts(batch, amounts, offsets, sums, sign);
     }
-    int column = 0;
-    for (; column < COUNT_COLUMNS; column++) {
-      addColumn(sums, offsets, column, batch.readMeasure(column), count, sign);
-    }
-    for (int sumIndex : amountSumIndexes) {
-      long[] amounts = batch.readMeasure(sumIndex);
-      for (int limb = 0; limb < (wide ? LIMB_COUNT : 1); limb++) {
-        addColumn(
-            sums,
-            offsets,
-            column++,
-            wide ? extractLimbs(amounts, count, limb) : amounts,
-            count,
-            sign);
-      }
+    for (; typeMask != 0; typeMask &= typeMask - 1) {
+      Measure counts = Measure.ofCount(EventType.fromCode(Integer.numberOfTrailingZeros(typeMask)));
+      addColumn(sums, offsets, getColumn(counts), batch.readMeasure(counts), count, sign);
     }
   }
 
@@ -194,8 +242,7 @@ final class SumLayout {
         values[group] = readSum(sums, group * stride, column);
       }
       SumColumn result = new SumColumn(values);
-      int limbCount = wide && column >= FIRST_AMOUNT_COLUMN ? LIMB_COUNT : 1;
-      for (int limb = 1; limb < limbCount; limb++) {
+      for (int limb = 1; limb < countLimbs(metric); limb++) {
         for (int group = 0; group < groupCount; group++) {
           result.addShifted(group, sums[group * stride + column + limb], limb * LIMB_BITS);
         }
@@ -205,6 +252,27 @@ final class SumLayout {
     return columns;
   }
 
+  private int countLimbs(Metric sum) {
+    return sum.hasMeasure() && !sum.getMeasure().isCount() ? limbCount : 1;
+  }
+
+  private void addAmounts(
+      RowBatch batch, Measure[] measures, int[] offsets, long[] sums, long sign) {
+    int count = batch.getSelectedCount();
+    for (Measure measure : measures) {
+      long[] values = batch.readMeasure(measure);
+      for (int limb = 0; limb < limbCount; limb++) {
+        addColumn(
+            sums,
+            offsets,
+            getColumn(measure) + limb,
+            wide ? extractLimbs(values, count, limb) : values,
+            count,
+            sign);
+      }
+    }
+  }
+
   private static void multiplyInts(int[] values, int factor, int count) {
     for (int row = 0; row < count; row++) {
       values[row] *= factor;
@@ -212,12 +280,12 @@ final class SumLayout {
   }
 
   private void addRollupRows(RowBatch batch, int[] offsets, long[] sums) {
-    long[] impressions = batch.readMeasure(0);
-    long[] clicks = batch.readMeasure(1);
-    long[] conversions = batch.readMeasure(2);
+    long[] impressions = batch.readMeasure(Measure.IMPRESSIONS);
+    long[] clicks = batch.readMeasure(Measure.CLICKS);
+    long[] conversions = batch.readMeasure(Measure.CONVERSIONS);
     long[] firstAmounts = readAmount(batch, 0);
     long[] secondAmounts = readAmount(batch, 1);
-    int lastColumn = stride - 1;
+    int lastColumn = getSecondAmountColumn();
     int count = batch.getSelectedCount();
     for (int row = 0; row < count; row++) {
       int offset = offsets[row];
@@ -237,10 +305,10 @@ final class SumLayout {
   }
 
   private static void addEvents(
-      long[] sums, int[] offsets, int[] types, long[] amounts, int count) {
+      long[] sums, int[] offsets, int[] columns, long[] amounts, int count) {
     for (int row = 0; row < count; row++) {
       int offset = offsets[row];
-      sums[offset + types[row]]++;
+      sums[offset + columns[row]]++;
       sums[offset + FIRST_AMOUNT_COLUMN] += amounts[row];
     }
   }
@@ -248,7 +316,7 @@ final class SumLayout {
   private static void addTypedRows(
       long[] sums,
       int[] offsets,
-      int typeCode,
+      int countColumn,
       long[] counts,
       long[] amounts,
       int count,
@@ -261,18 +329,19 @@ final class SumLayout {
       int second = offsets[row + 1];
       int third = offsets[row + 2];
       int fourth = offsets[row + 3];
-      addTypedRow(sums, first, typeCode, sign * counts[row], sign * amounts[row]);
-      addTypedRow(sums, second, typeCode, sign * counts[row + 1], sign * amounts[row + 1]);
-      addTypedRow(sums, third, typeCode, sign * counts[row + 2], sign * amounts[row + 2]);
-      addTypedRow(sums, fourth, typeCode, sign * counts[row + 3], sign * amounts[row + 3]);
+      addTypedRow(sums, first, countColumn, sign * counts[row], sign * amounts[row]);
+      addTypedRow(sums, second, countColumn, sign * counts[row + 1], sign * amounts[row + 1]);
+      addTypedRow(sums, third, countColumn, sign * counts[row + 2], sign * amounts[row + 2]);
+      addTypedRow(sums, fourth, countColumn, sign * counts[row + 3], sign * amounts[row + 3]);
     }
     for (; row < count; row++) {
-      addTypedRow(sums, offsets[row], typeCode, sign * counts[row], sign * amounts[row]);
+      addTypedRow(sums, offsets[row], countColumn, sign * counts[row], sign * amounts[row]);
     }
   }
 
-  private static void addTypedRow(long[] sums, int offset, int typeCode, long count, long amount) {
-    sums[offset + typeCode] += count;
+  private static void addTypedRow(
+      long[] sums, int offset, int countColumn, long count, long amount) {
+    sums[offset + countColumn] += count;
     sums[offset + FIRST_AMOUNT_COLUMN] += amount;
   }
 

@@ -69,7 +69,7 @@ final class SumPruning {
     return hasFewCandidates
             && first.descending()
             && first.field() instanceof Metric metric
-            && Metric.SUMS.contains(metric)
+            && metric.hasMeasure()
         ? metric
         : null;
   }
@@ -85,7 +85,7 @@ final class SumPruning {
                     ? new MetricCondition(
                         condition.metric(), ComparisonOperator.GTE, condition.value())
                     : condition)
-        .filter(condition -> Metric.SUMS.contains(condition.metric()) && !condition.acceptsSum(0))
+        .filter(condition -> condition.metric().hasMeasure() && !condition.acceptsSum(0))
         .filter(
             condition ->
                 condition.operator() == ComparisonOperator.GT

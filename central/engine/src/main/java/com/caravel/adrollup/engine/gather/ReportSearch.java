@@ -31,6 +31,9 @@ record ReportSearch(ShardRounds rounds, int maxRowCount) {
   private static final int SMALL_PROBE_DIVISOR = 2048;
 
   CompletableFuture<PartialResult> findReport(Subquery requested) {
+    if (requested.query().selectsByFormula()) {
+      return mergeAllGroups(requested);
+    }
     Subquery subquery = simplifyQuery(requested);
     if (!needsProbe(subquery)) {
       return searchGroups(subquery);

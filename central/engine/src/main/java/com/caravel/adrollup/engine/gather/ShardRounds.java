@@ -166,10 +166,10 @@ final class ShardRounds {
 
   /** Returns true only if no event lowers {@code metric}, or one of the sums of a ratio. */
   boolean isNonNegative(Metric metric) {
-    boolean hasAmount =
-        metric.getNumerator().isAmount()
-            || (metric.isRatio() && metric.getDenominator().isAmount());
-    return !hasAmount
+    if (metric.mayBeNegativeUnchecked()) {
+      return false;
+    }
+    return !metric.dependsOnAmounts()
         || (!firstResults.isEmpty() && PlanProfile.combineProfiles(firstResults).nonNegative());
   }
 

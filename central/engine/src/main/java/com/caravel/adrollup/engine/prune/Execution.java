@@ -133,6 +133,7 @@ public final class Execution {
       ReportQuery query, GroupSelection selection, ScanSet rows, GroupPrefetcher prefetcher) {
 
     if (query.hasLimit()
+        && !query.selectsByFormula()
         && query.limit() <= selection.maxRowCount()
         && !query.groupBy().isEmpty()
         && rows.getRowCount() >= tuning.minPruningRowCount()) {
@@ -203,15 +204,10 @@ public final class Execution {
 
   /** Returns true only if no event of {@code rows} lowers a sum that {@code metrics} depend on. */
   CompletableFuture<Boolean> checkNonNegative(List<Metric> metrics, ScanSet rows) {
-    boolean hasAmount =
-        metrics.stream()
-            .flatMap(
-                metric ->
-                    metric.isRatio()
-                        ? Stream.of(metric.getNumerator(), metric.getDenominator())
-                        : Stream.of(metric))
-            .anyMatch(sum -> sum == Metric.COST_MICROS || sum == Metric.REVENUE_MICROS);
-    if (!hasAmount) {
+    if (metrics.stream().anyMatch(Metric::mayBeNegativeUnchecked)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    if (metrics.stream().noneMatch(Metric::dependsOnAmounts)) {
       return CompletableFuture.completedFuture(true);
     }
     // Only raw rows must be read.

@@ -172,7 +172,10 @@ final class SumBounds {
     RowCondition ownFilters =
         RowCondition.allOf(
             allRows.getCondition().getConjuncts().stream()
-                .filter(conjunct -> group.getDimensions().containsAll(conjunct.getDimensions()))
+                .filter(
+                    conjunct ->
+                        conjunct.getDimensions().stream()
+                            .allMatch(dimension -> dimension.getGroup() == group))
                 .toList());
     return execution
         .planRows(marginalQuery, allRows.getCondition())

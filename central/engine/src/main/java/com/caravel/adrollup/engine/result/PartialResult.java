@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
@@ -30,6 +31,9 @@ public final class PartialResult {
   private final long omittedGroupCount;
   private final ScanStats stats;
   private final PlanProfile profile;
+
+  /** The values of the integer formulas that have been read. */
+  private final Map<Metric, SumColumn> formulaValues = new ConcurrentHashMap<>();
 
   /**
    * Creates a result that is not truncated.
@@ -108,8 +112,18 @@ public final class PartialResult {
     return ((TextColumn) keys.get(keyIndex)).getValue(row);
   }
 
-  /** Returns the column of one of the query's {@link ReportQuery#getRequiredSums}. */
+  /**
+   * Returns the column of one of the query's {@link ReportQuery#getRequiredSums}, or of an integer
+   * formula over them.
+   */
   public SumColumn getSums(Metric metric) {
+    if (metric.isFormula()) {
+      return formulaValues.computeIfAbsent(
+          metric,
+          _ ->
+              SumColumn.computeValues(
+                  rowCount, row -> metric.computeInteger(sum -> getSums(sum).getBigInteger(row))));
+    }
     SumColumn column = sums.get(metric);
     if (column == null) {
       throw new IllegalArgumentException(
@@ -126,17 +140,22 @@ public final class PartialResult {
 
   /** Returns a ratio metric's value, or NaN for null. */
   public double getRatio(Metric metric, int row) {
-    return metric.computeRatio(
-        getSums(metric.getNumerator()).getDouble(row),
-        getSums(metric.getDenominator()).getDouble(row));
+    return metric.isFormula()
+        ? metric.computeValue(sum -> getSums(sum).getBigInteger(row))
+        : metric.computeRatio(
+            getSums(metric.getNumerator()).getDouble(row),
+            getSums(metric.getDenominator()).getDouble(row));
   }
 
   /** Returns a function from a row to the double nearest to {@code metric}, or NaN for null. */
   public IntToDoubleFunction createReader(Metric metric) {
-    SumColumn numerators = getSums(metric.getNumerator());
     if (!metric.isRatio()) {
-      return numerators::getDouble;
+      return getSums(metric)::getDouble;
     }
+    if (metric.isFormula()) {
+      return row -> getRatio(metric, row);
+    }
+    SumColumn numerators = getSums(metric.getNumerator());
     SumColumn denominators = getSums(metric.getDenominator());
     return row -> metric.computeRatio(numerators.getDouble(row), denominators.getDouble(row));
   }

@@ -1,8 +1,10 @@
 package com.caravel.adrollup.engine.result;
 
 import com.caravel.adrollup.model.Checksums;
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.query.Metric;
+import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -25,7 +27,8 @@ import java.util.stream.Stream;
  * longs    = 4:i8 i32[rowCount] | 8:i8 i64[rowCount]
  * </pre>
  *
- * A metric is its index in {@link #SUMS}. The checksum covers all preceding bytes.
+ * A built-in metric is its index in {@link #SUMS}. A declared one is {@code -1:i8 length:i16} and
+ * its JSON. The checksum covers all preceding bytes.
  */
 public final class PartialResultCodec {
   private static final int MAGIC = 0x52504441; // "ADPR"
@@ -46,6 +49,9 @@ public final class PartialResultCodec {
         FIXED_BYTES
             + result.estimateByteSize()
             + (long) COLUMN_HEADER_BYTES * (result.keys.size() + result.sums.size());
+    for (Metric metric : result.sums.keySet()) {
+      capacity += metric.isDeclared() ? Short.BYTES + Json.toBytes(metric).length : 0;
+    }
     for (SumColumn column : result.sums.values()) {
       capacity += column.carries == null ? 0 : (long) Long.BYTES * result.getRowCount();
     }
@@ -69,7 +75,8 @@ public final class PartialResultCodec {
     target.put((byte) result.sums.size());
     result.sums.forEach(
         (metric, column) -> {
-          writeLongs(column.lows, target.put((byte) SUMS.indexOf(metric)));
+          writeMetric(metric, target);
+          writeLongs(column.lows, target);
           target.put((byte) (column.carries == null ? 0 : 1));
           if (column.carries != null) {
             writeLongs(column.carries, target);
@@ -116,7 +123,7 @@ public final class PartialResultCodec {
         new ScanStats(source.getLong(), source.getLong(), source.getLong(), source.getLong());
     PlanProfile profile = new PlanProfile(source.getLong(), source.getLong(), source.get() != 0);
     List<KeyColumn> keys = new ArrayList<>();
-    for (int remaining = source.get(); remaining > 0; remaining--) {
+    for (int remaining = Byte.toUnsignedInt(source.get()); remaining > 0; remaining--) {
       keys.add(
           source.get() == LONG_KEY
               ? new LongColumn(readLongs(source, rowCount))
@@ -124,7 +131,7 @@ public final class PartialResultCodec {
     }
     Map<Metric, SumColumn> sums = new TreeMap<>();
     for (int remaining = source.get(); remaining > 0; remaining--) {
-      Metric metric = SUMS.get(source.get());
+      Metric metric = readMetric(source);
       SumColumn column = new SumColumn(readLongs(source, rowCount));
       column.carries = source.get() == 0 ? null : readLongs(source, rowCount);
       sums.put(metric, column);
@@ -133,6 +140,28 @@ public final class PartialResultCodec {
         .withOmittedGroupCount(omittedGroupCount)
         .withStats(stats)
         .withProfile(profile);
+  }
+
+  private static void writeMetric(Metric metric, ByteBuffer target) {
+    target.put((byte) SUMS.indexOf(metric));
+    if (metric.isDeclared()) {
+      byte[] json = Json.toBytes(metric);
+      target.putShort((short) json.length).put(json);
+    }
+  }
+
+  private static Metric readMetric(ByteBuffer source) {
+    int index = source.get();
+    if (index != -1) {
+      return SUMS.get(index);
+    }
+    byte[] json = new byte[checkCount(source.getShort(), source)];
+    source.get(json);
+    try {
+      return Json.fromBytes(ByteBuffer.wrap(json), Metric.class);
+    } catch (IOException e) {
+      throw new IllegalArgumentException("Partial result has a malformed metric", e);
+    }
   }
 
   private static void writeKey(KeyColumn key, ByteBuffer target) {

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.engine.result;
 
 import java.math.BigInteger;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,22 @@ public final class SumColumn {
   /** Takes ownership of {@code values}. */
   public SumColumn(long[] values) {
     this.lows = values;
+  }
+
+  /** Creates a column of {@code values} by row, each of which must fit in 128 bits. */
+  static SumColumn computeValues(int rowCount, IntFunction<BigInteger> values) {
+    SumColumn column = new SumColumn(new long[rowCount]);
+    for (int row = 0; row < rowCount; row++) {
+      BigInteger value = values.apply(row);
+      long low = value.longValue();
+      column.addValue(
+          row,
+          low,
+          value.bitLength() < Long.SIZE
+              ? 0
+              : value.subtract(BigInteger.valueOf(low)).shiftRight(Long.SIZE).longValueExact());
+    }
+    return column;
   }
 
   /** Adds {@code value * 2^shift} to the sum at {@code row}, for a {@code shift} in [1, 63]. */

@@ -9,8 +9,6 @@ import com.caravel.adrollup.store.StoreDictionary;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.ToIntFunction;
@@ -26,7 +24,7 @@ final class CombinedDictionary implements StoreDictionary {
   private static final int MAX_PROBE_COUNT = 16;
 
   private final List<StoreDictionary> generations;
-  private final Map<DimensionGroup, int[]> tupleOffsets = new TreeMap<>();
+  private final Map<DimensionGroup, int[]> tupleOffsets = new ConcurrentHashMap<>();
   private final Map<Dimension, Values> valuesByDimension = new ConcurrentHashMap<>();
 
   private final MemoryQuota.Account memory;
@@ -40,9 +38,6 @@ final class CombinedDictionary implements StoreDictionary {
     this.memory = memory;
     this.rowCount = rowCount;
     this.generations = generations;
-    DimensionGroup.ALL.forEach(
-        group ->
-            tupleOffsets.put(group, computeOffsets(generation -> generation.getTupleCount(group))));
   }
 
   /** Returns the number to add to the tuple codes of {@code generation}. */
@@ -107,7 +102,11 @@ final class CombinedDictionary implements StoreDictionary {
   }
 
   private int[] getTupleOffsets(DimensionGroup group) {
-    return Objects.requireNonNull(tupleOffsets.get(group));
+    int[] offsets = tupleOffsets.get(group);
+    return offsets != null
+        ? offsets
+        : tupleOffsets.computeIfAbsent(
+            group, _ -> computeOffsets(generation -> generation.getTupleCount(group)));
   }
 
   private Values getValues(Dimension dimension) {

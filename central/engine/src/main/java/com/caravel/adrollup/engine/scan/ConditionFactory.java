@@ -131,6 +131,6 @@ public record ConditionFactory(DictionaryCache dictionaries, MemoryQuota.Account
     return filter instanceof Filter.Leaf leaf
             && (leaf instanceof Filter.IdIn || leaf instanceof Filter.TextIn)
         ? leaf.dimension().getGroup().getIndex()
-        : DimensionGroup.COUNT;
+        : DimensionGroup.MAX_COUNT;
   }
 }

@@ -128,17 +128,18 @@ public final class DictionaryCache {
 
   /** One query's dictionary. */
   final class View implements StoreDictionary {
-    private static final int MAX_DIMENSIONS_PER_GROUP = 4;
 
     private final StoreDictionary source;
     private final Map<Dimension, Tables> sharedTables;
     private final int[] tupleCounts;
 
+    /** Those of declared groups are fixed on first use. */
+    private final Map<DimensionGroup, Integer> declaredTupleCounts = new ConcurrentHashMap<>();
+
     /**
      * Filled on first use. Racing threads are safe because all fields of the elements are final.
      */
-    private final @Nullable Tables[] tables =
-        new Tables[DimensionGroup.COUNT * MAX_DIMENSIONS_PER_GROUP];
+    private final @Nullable Tables[] tables = new Tables[Dimension.MAX_COUNT];
 
     private View(StoreDictionary source, Map<Dimension, Tables> sharedTables) {
       this.source = source;
@@ -188,7 +189,9 @@ public final class DictionaryCache {
 
     @Override
     public int getTupleCount(DimensionGroup group) {
-      return tupleCounts[group.getIndex()];
+      return group.isDeclared()
+          ? declaredTupleCounts.computeIfAbsent(group, source::getTupleCount)
+          : tupleCounts[group.getIndex()];
     }
 
     @Override
@@ -247,8 +250,7 @@ public final class DictionaryCache {
     }
 
     private Tables getTables(Dimension dimension) {
-      int index =
-          dimension.getGroup().getIndex() * MAX_DIMENSIONS_PER_GROUP + dimension.getIndexInGroup();
+      int index = dimension.getNumber();
       Tables cached = tables[index];
       if (cached == null) {
         cached = loadTables(dimension);

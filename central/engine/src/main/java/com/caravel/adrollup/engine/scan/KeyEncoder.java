@@ -63,9 +63,11 @@ public final class KeyEncoder {
         components.add(new KeyComponent.Field(field, field.getCodeCount()));
       }
     }
-    for (DimensionGroup group : DimensionGroup.ALL) {
-      addComponents(query, scans, group);
-    }
+    query.getGroupDimensions().stream()
+        .map(Dimension::getGroup)
+        .distinct()
+        .sorted()
+        .forEach(group -> addComponents(query, scans, group));
 
     prefixTables = new LongIndex[components.size()];
     for (int index = 0; index < components.size(); index++) {
@@ -96,15 +98,13 @@ public final class KeyEncoder {
         query.getGroupDimensions().stream()
             .filter(dimension -> dimension.getGroup() == group)
             .toList();
-    if (dimensions.isEmpty()) {
-      return;
-    }
+
     StoreDictionary dictionary = scans.getDictionary();
     int tupleCount = dictionary.getTupleCount(group);
     boolean hasFixedAdvertiser = group == DimensionGroup.AD && query.advertiser() != null;
     boolean determinesTuple =
         !(dictionary instanceof CombinedDictionary)
-            && group.getDimensions().stream()
+            && dimensions.getFirst().getGroupMembers().stream()
                 .allMatch(
                     dimension ->
                         dimensions.contains(dimension)

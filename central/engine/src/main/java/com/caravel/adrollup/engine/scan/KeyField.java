@@ -51,11 +51,7 @@ public sealed interface KeyField {
     TimeIndex timeIndex = scans.getTimeIndex();
     return switch (key) {
       case DerivedKey.TYPE ->
-          new Derived(
-              IntStream.range(0, EventType.BUILT_IN_COUNT)
-                  .mapToObj(code -> EventType.fromCode(code).getApiName())
-                  .toList(),
-              RowBatch::readTypeCodes);
+          new Derived(listTypeNames(query, scans.getTypeMask()), RowBatch::readTypeCodes);
       case DerivedKey.CURRENCY -> createCurrencyField(query);
       case TimeGrain grain ->
           new Numeric(
@@ -69,6 +65,17 @@ public sealed interface KeyField {
               code -> dictionary.getLong(dimension, code));
       case DimensionKey(Dimension dimension) -> new Text(dictionary, dimension);
     };
+  }
+
+  /** Returns the names by code of the types in {@code typeMask}, and empty ones between them. */
+  private static List<String> listTypeNames(ReportQuery query, int typeMask) {
+    return IntStream.range(0, Integer.SIZE - Integer.numberOfLeadingZeros(typeMask))
+        .mapToObj(
+            code ->
+                ((typeMask >> code) & 1) == 0
+                    ? ""
+                    : query.schema().getTypeName(EventType.fromCode(code)))
+        .toList();
   }
 
   private static KeyField createCurrencyField(ReportQuery query) {

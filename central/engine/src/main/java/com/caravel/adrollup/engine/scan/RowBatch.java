@@ -2,14 +2,15 @@ package com.caravel.adrollup.engine.scan;
 
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.event.Measure;
-import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.RowCondition;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.StoreDictionary;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
@@ -23,15 +24,11 @@ import org.jspecify.annotations.Nullable;
 public final class RowBatch {
   public static final int MAX_CAPACITY = Scan.MAX_BATCH_ROW_COUNT;
 
-  private static final int TYPE_COLUMN = DimensionGroup.COUNT;
+  private static final int TYPE_COLUMN = DimensionGroup.MAX_COUNT;
   private static final int FIRST_MEASURE_COLUMN = TYPE_COLUMN + 1;
-  private static final List<Measure> MEASURES =
-      List.of(
-          Measure.IMPRESSIONS,
-          Measure.CLICKS,
-          Measure.CONVERSIONS,
-          Measure.COST_MICROS,
-          Measure.REVENUE_MICROS);
+
+  /** The index of the times among the measures. */
+  private static final int TIMES_INDEX = Measure.MAX_COUNT;
 
   final ReadBuffers buffers = new ReadBuffers();
   private final StoreDictionary dictionary;
@@ -39,14 +36,15 @@ public final class RowBatch {
   private final int capacity;
   private final int[][] decodedCodes = new int[FIRST_MEASURE_COLUMN][];
   private final int[][] selectedCodes = new int[FIRST_MEASURE_COLUMN][];
-  private final long[][] decodedMeasures = new long[MEASURES.size() + 1][];
-  private final long[][] selectedMeasures = new long[MEASURES.size() + 1][];
+  private final long[][] decodedMeasures = new long[TIMES_INDEX + 1][];
+  private final long[][] selectedMeasures = new long[TIMES_INDEX + 1][];
+  private final BitSet decodedColumns = new BitSet(FIRST_MEASURE_COLUMN + Measure.MAX_COUNT);
   private final int[] derivedCodes;
   private final int[] selection;
   private final List<int[]> idleScratchArrays = new ArrayList<>();
 
   /** For each group, the tuples that its decoded codes are indexes of, if they are not tuples. */
-  private final int[] @Nullable [] tuplesByIndex = new int[DimensionGroup.COUNT][];
+  private final int[] @Nullable [] tuplesByIndex = new int[DimensionGroup.MAX_COUNT][];
 
   private @Nullable Scan scan;
   private boolean isClustered;
@@ -64,7 +62,7 @@ public final class RowBatch {
   private int startRow;
   private int rowCount;
   private int selectedCount;
-  private int decodedColumnMask;
+  private int[] mappedTypes = {};
   private double magnitudeBound;
 
   public RowBatch(ScanSet scans) {
@@ -89,7 +87,7 @@ public final class RowBatch {
     rowCount = newRowCount;
     selectedCount =
         isClustered ? getScan().selectRows(buffers, startRow, rowCount, selection) : rowCount;
-    decodedColumnMask = 0;
+    decodedColumns.clear();
   }
 
   /**
@@ -246,6 +244,25 @@ public final class RowBatch {
     return selectCodes(TYPE_COLUMN);
   }
 
+  /** Reads the element of {@code valuesByType} for each row's type code. */
+  public int[] mapTypeCodes(int[] valuesByType) {
+    if (mappedTypes.length == 0) {
+      mappedTypes = new int[capacity];
+    }
+    Kernels.gatherInts(valuesByType, readTypeCodes(), selectedCount, mappedTypes);
+    return mappedTypes;
+  }
+
+  /** Returns whether a row may have, or add up events of, a declared type. */
+  public boolean mayHaveDeclaredTypes() {
+    return (getScan().getTypeMask() & ~EventType.BUILT_IN_MASK) != 0;
+  }
+
+  /** Reads the numbers of events in clustered rows. */
+  public long[] readCounts() {
+    return readMeasure(Measure.ofCount(EventType.fromCode(getScan().getTypeCode())));
+  }
+
   /** Reads value codes. All dimensions and the time share one result array. */
   int[] readValueCodes(Dimension dimension) {
     if (dimension == Dimension.ADVERTISER) {
@@ -279,9 +296,9 @@ public final class RowBatch {
       Kernels.gatherInts(timeCodesByCell, derivedCodes, selectedCount, derivedCodes);
       return derivedCodes;
     }
-    long[] timesMs = getBuffer(decodedMeasures, MEASURES.size());
+    long[] timesMs = getBuffer(decodedMeasures, TIMES_INDEX);
     getScan().readTimesMs(buffers, startRow, rowCount, timesMs);
-    timeIndex.encodeTimes(selectValues(MEASURES.size()), selectedCount, derivedCodes);
+    timeIndex.encodeTimes(selectValues(TIMES_INDEX), selectedCount, derivedCodes);
     return derivedCodes;
   }
 
@@ -290,8 +307,9 @@ public final class RowBatch {
     return getScan().mayHaveRevenue(buffers, startRow);
   }
 
-  /** Reads the measure at {@code sumIndex} of {@link Metric#SUMS}, without a retraction's sign. */
-  public long[] readMeasure(int sumIndex) {
+  /** Reads a measure, without a retraction's sign. */
+  public long[] readMeasure(Measure measure) {
+    int sumIndex = measure.getIndex();
     if (isClustered && selectedCount < rowCount) {
       long[] target = getBuffer(selectedMeasures, sumIndex);
       magnitudeBound +=
@@ -299,18 +317,14 @@ public final class RowBatch {
               (double) selectedCount,
               getScan()
                   .readSelectedMeasure(
-                      buffers, MEASURES.get(sumIndex), startRow, selection, selectedCount, target));
+                      buffers, measure, startRow, selection, selectedCount, target));
       return target;
     }
     if (markDecoded(FIRST_MEASURE_COLUMN + sumIndex)) {
       int bitCount =
           getScan()
               .readMeasure(
-                  buffers,
-                  MEASURES.get(sumIndex),
-                  startRow,
-                  rowCount,
-                  getBuffer(decodedMeasures, sumIndex));
+                  buffers, measure, startRow, rowCount, getBuffer(decodedMeasures, sumIndex));
       magnitudeBound += Math.scalb((double) selectedCount, bitCount);
     }
     return selectValues(sumIndex);
@@ -338,8 +352,8 @@ public final class RowBatch {
   }
 
   private boolean markDecoded(int column) {
-    boolean isFirstRead = (decodedColumnMask & (1 << column)) == 0;
-    decodedColumnMask |= 1 << column;
+    boolean isFirstRead = !decodedColumns.get(column);
+    decodedColumns.set(column);
     return isFirstRead;
   }
 

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.engine.scan;
 
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.store.RowCondition;
 import java.util.Arrays;
@@ -42,9 +43,9 @@ public interface RowPredicate {
   }
 
   private static RowPredicate matchNonZero(Metric sum) {
-    int sumIndex = Metric.SUMS.indexOf(sum);
+    Measure measure = sum.getMeasure();
     return (batch, matches) -> {
-      long[] values = batch.readMeasure(sumIndex);
+      long[] values = batch.readMeasure(measure);
       int count = batch.getSelectedCount();
       for (int row = 0; row < count; row++) {
         matches[row] = (int) ((values[row] | -values[row]) >>> (Long.SIZE - 1));

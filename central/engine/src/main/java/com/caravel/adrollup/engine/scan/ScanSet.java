@@ -4,6 +4,7 @@ import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.schedule.CostModel;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.RowCondition;
 import com.caravel.adrollup.store.Scan;
@@ -34,6 +35,7 @@ public final class ScanSet {
   private final long[] startUnits;
   private final ScanStats stats;
   private final long maxRowCount;
+  private final int typeMask;
   private final MemoryQuota.Account memory;
 
   @FunctionalInterface
@@ -68,6 +70,7 @@ public final class ScanSet {
     long rollupRowCount = 0;
     long readBytes = 0;
     long rowCount = 0;
+    int types = EventType.BUILT_IN_MASK;
     for (int index = 0; index < scans.size(); index++) {
       Scan scan = scans.get(index);
       int readRowCount = Math.max(1, scan.estimateReadRowCount());
@@ -75,8 +78,10 @@ public final class ScanSet {
       rollupRowCount += scan.isRollup() ? readRowCount : 0;
       readBytes += scan.estimateReadBytes();
       rowCount += scan.getRowCount();
+      types |= scan.getTypeMask();
     }
     maxRowCount = rowCount;
+    typeMask = types;
     stats = new ScanStats(getRowCount() - rollupRowCount, rollupRowCount, readBytes);
   }
 
@@ -92,6 +97,11 @@ public final class ScanSet {
   /** Returns {@code function} with a cache for those of {@code codeCount} codes that rows have. */
   IntUnaryOperator cacheByCode(int codeCount, IntUnaryOperator function) {
     return new CodeCache(Math.min(codeCount, getRowCount()), memory, function);
+  }
+
+  /** Returns a bit for the code of each built-in type, and of each other that rows may have. */
+  public int getTypeMask() {
+    return typeMask;
   }
 
   public ScanStats getStats() {

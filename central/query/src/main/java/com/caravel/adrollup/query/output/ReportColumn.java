@@ -95,7 +95,7 @@ public record ReportColumn(String name, Type type, ValueReader reader) {
     }
     return new ReportColumn(
         name,
-        metric.isAmount() ? Type.AMOUNT : Type.INTEGER,
+        metric.dependsOnAmounts() ? Type.AMOUNT : Type.INTEGER,
         row -> {
           Sums sums = sumsReader.apply(row);
           return sums.fitsInLong(metric) ? sums.getLowBits(metric) : sums.getExactSum(metric);

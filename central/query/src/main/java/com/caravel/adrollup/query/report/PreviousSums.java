@@ -54,12 +54,16 @@ record PreviousSums(PartialResult result, int rowIndex, int keyCount, List<Metri
 
   @Override
   public long getLowBits(Metric sum) {
-    return result.getLongKey(keyCount + 2 * sums.indexOf(sum), rowIndex);
+    return sum.isFormula()
+        ? sum.computeInteger(this::getExactSum).longValue()
+        : result.getLongKey(keyCount + 2 * sums.indexOf(sum), rowIndex);
   }
 
   @Override
   public long getHighBits(Metric sum) {
-    return result.getLongKey(keyCount + 2 * sums.indexOf(sum) + 1, rowIndex);
+    return sum.isFormula()
+        ? sum.computeInteger(this::getExactSum).shiftRight(Long.SIZE).longValue()
+        : result.getLongKey(keyCount + 2 * sums.indexOf(sum) + 1, rowIndex);
   }
 
   private static List<KeyColumn> listKeyColumns(ReportQuery query, PartialResult groups) {

@@ -4,9 +4,9 @@ import com.caravel.adrollup.model.query.Metric;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 
-/** The five sums of a group, each a 128-bit two's complement integer. */
+/** The sums of a group, each a 128-bit two's complement integer. */
 public interface Sums {
-  /** Returns the lower 64 bits of {@code sum}, which is one of {@link Metric#SUMS}. */
+  /** Returns the lower 64 bits of {@code sum}, which may be an integer formula. */
   long getLowBits(Metric sum);
 
   /** Returns the upper 64 bits of {@code sum}. */
@@ -27,8 +27,10 @@ public interface Sums {
 
   /** Returns the value of {@code ratio}, or NaN if its divisor is zero. */
   default double getRatio(Metric ratio) {
-    return ratio.computeRatio(
-        getRoundedSum(ratio.getNumerator()), getRoundedSum(ratio.getDenominator()));
+    return ratio.isFormula()
+        ? ratio.computeValue(this::getExactSum)
+        : ratio.computeRatio(
+            getRoundedSum(ratio.getNumerator()), getRoundedSum(ratio.getDenominator()));
   }
 
   private double getRoundedSum(Metric sum) {

@@ -3,16 +3,18 @@ package com.caravel.adrollup.model.query;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.function.Function;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
-/** An arithmetic expression over the sums of one completely merged group. */
-public sealed interface Formula {
+/**
+ * An arithmetic expression over the sums of one completely merged group. Its integer parts are
+ * computed exactly, so that a difference of large sums keeps all of its digits.
+ */
+sealed interface Formula {
   /** Returns the metrics that the formula names, with repetitions. */
   Stream<Metric> streamOperands();
 
   /** Returns the value from that of each sum, or NaN if it divides by zero. */
-  double evaluate(ToDoubleFunction<Metric> sums);
+  double evaluate(Function<Metric, BigInteger> sums);
 
   /** Returns the value of a formula that {@link #isInteger}. */
   BigInteger evaluateExactly(Function<Metric, BigInteger> sums);
@@ -21,11 +23,11 @@ public sealed interface Formula {
    * Returns the total of the magnitudes of the coefficients and the constant if the formula is a
    * linear combination of sums with integer coefficients, and otherwise infinity.
    */
-  double getCoefficientBound();
+  double coefficientBound();
 
-  /** Returns whether the value is an integer that fits in 128 bits whenever its sums are real. */
+  /** Returns whether the value is an integer that fits in 128 bits for up to 2^41 events. */
   default boolean isInteger() {
-    return getCoefficientBound() <= 1 << 22;
+    return coefficientBound() <= 1 << 22;
   }
 
   /** Returns the number of nodes, including those of the formulas that it names. */
@@ -39,7 +41,7 @@ public sealed interface Formula {
     }
 
     @Override
-    public double evaluate(ToDoubleFunction<Metric> sums) {
+    public double evaluate(Function<Metric, BigInteger> sums) {
       return value.doubleValue();
     }
 
@@ -49,7 +51,7 @@ public sealed interface Formula {
     }
 
     @Override
-    public double getCoefficientBound() {
+    public double coefficientBound() {
       return value.scale() == 0 ? value.doubleValue() : Double.POSITIVE_INFINITY;
     }
 
@@ -67,7 +69,7 @@ public sealed interface Formula {
     }
 
     @Override
-    public double evaluate(ToDoubleFunction<Metric> sums) {
+    public double evaluate(Function<Metric, BigInteger> sums) {
       return metric.computeValue(sums);
     }
 
@@ -77,9 +79,9 @@ public sealed interface Formula {
     }
 
     @Override
-    public double getCoefficientBound() {
+    public double coefficientBound() {
       return metric.isFormula()
-          ? metric.getFormula().getCoefficientBound()
+          ? metric.getFormula().coefficientBound()
           : metric.isRatio() ? Double.POSITIVE_INFINITY : 1;
     }
 
@@ -90,14 +92,22 @@ public sealed interface Formula {
   }
 
   /** An operation whose operator is one of {@code + - * /}. */
-  record Operation(char operator, Formula left, Formula right) implements Formula {
+  record Operation(char operator, Formula left, Formula right, double coefficientBound)
+      implements Formula {
+    Operation(char operator, Formula left, Formula right) {
+      this(operator, left, right, computeBound(operator, left, right));
+    }
+
     @Override
     public Stream<Metric> streamOperands() {
       return Stream.concat(left.streamOperands(), right.streamOperands());
     }
 
     @Override
-    public double evaluate(ToDoubleFunction<Metric> sums) {
+    public double evaluate(Function<Metric, BigInteger> sums) {
+      if (isInteger()) {
+        return evaluateExactly(sums).doubleValue();
+      }
       double first = left.evaluate(sums);
       double second = right.evaluate(sums);
       return switch (operator) {
@@ -121,23 +131,23 @@ public sealed interface Formula {
     }
 
     @Override
-    public double getCoefficientBound() {
-      double first = left.getCoefficientBound();
-      double second = right.getCoefficientBound();
+    public long countNodes() {
+      return 1 + left.countNodes() + right.countNodes();
+    }
+
+    private static double computeBound(char operator, Formula left, Formula right) {
+      double total = left.coefficientBound() + right.coefficientBound();
       if (operator == '+' || operator == '-') {
-        return first + second;
+        return total;
       }
       boolean isLinear =
           operator == '*'
-              && Double.isFinite(first + second)
+              && Double.isFinite(total)
               && (left.streamOperands().findAny().isEmpty()
                   || right.streamOperands().findAny().isEmpty());
-      return isLinear ? first * second : Double.POSITIVE_INFINITY;
-    }
-
-    @Override
-    public long countNodes() {
-      return 1 + left.countNodes() + right.countNodes();
+      return isLinear
+          ? left.coefficientBound() * right.coefficientBound()
+          : Double.POSITIVE_INFINITY;
     }
   }
 }

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -186,6 +185,19 @@ public final class Metric implements ReportField, Comparable<Metric> {
     return formula != null;
   }
 
+  /** Returns whether one of {@link #getSums} adds up an amount, of money or not. */
+  public boolean dependsOnAmounts() {
+    return sums.stream().anyMatch(sum -> sum.hasMeasure() && !sum.getMeasure().isCount());
+  }
+
+  /**
+   * Returns whether values may be negative although no event has a negative cost or revenue, which
+   * is all that the store records about signs.
+   */
+  public boolean mayBeNegativeUnchecked() {
+    return isFormula() || (isDeclared() && dependsOnAmounts());
+  }
+
   /** Returns the sums that this metric is computed from, or this metric if it is a sum. */
   public List<Metric> getSums() {
     return sums;
@@ -222,13 +234,13 @@ public final class Metric implements ReportField, Comparable<Metric> {
   }
 
   /** Computes any metric from the values of {@link #getSums}, as {@link #computeRatio} does. */
-  public double computeValue(ToDoubleFunction<Metric> sumValues) {
+  public double computeValue(Function<Metric, BigInteger> sumValues) {
     if (formula != null) {
       double value = formula.evaluate(sumValues);
       return Double.isInfinite(value) ? Double.NaN : value == 0 ? 0 : value;
     }
-    double first = sumValues.applyAsDouble(sums.getFirst());
-    return isRatio ? computeRatio(first, sumValues.applyAsDouble(sums.getLast())) : first;
+    double first = sumValues.apply(sums.getFirst()).doubleValue();
+    return isRatio ? computeRatio(first, sumValues.apply(sums.getLast()).doubleValue()) : first;
   }
 
   /** Computes a metric that is not a ratio from the values of {@link #getSums}. */

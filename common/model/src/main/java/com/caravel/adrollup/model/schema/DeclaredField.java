@@ -12,7 +12,7 @@ import java.util.Objects;
  * One entry of a {@link Schema}.
  *
  * @param number stands for the field in files and hashes: a dimension's group index, a type's code,
- *     or an amount's number. 0 for a metric
+ *     or an amount's number. A metric's is in no file
  * @param definition the name of an event type's count, or a metric's formula; otherwise empty
  * @param rawOnly whether a dimension stays out of rollups
  * @param declaredAtMs when the field became active; 0 while it is staged
@@ -32,6 +32,14 @@ public record DeclaredField(
 
   public DeclaredField withState(FieldState newState, long newDeclaredAtMs) {
     return new DeclaredField(name, kind, number, definition, rawOnly, newState, newDeclaredAtMs);
+  }
+
+  /** Returns whether other is this field, in any state. */
+  public boolean hasSameMeaning(DeclaredField other) {
+    return name.equals(other.name)
+        && kind == other.kind
+        && number == other.number
+        && definition.equals(other.definition);
   }
 
   public boolean isActive() {

@@ -1,6 +1,9 @@
 package com.caravel.adrollup.workload.reference;
 
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.schema.DeclaredField;
+import com.caravel.adrollup.model.schema.FieldKind;
+import com.caravel.adrollup.model.schema.Schema;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.OffsetDateTime;
 import java.util.List;
@@ -33,15 +36,31 @@ final class EventFields {
       case "os" -> Event::os;
       case "browser" -> Event::browser;
       case "ad_format" -> Event::adFormat;
-      case "type" -> event -> event.type().getApiName();
+
       default -> throw new IllegalArgumentException("Unknown dimension=" + dimension);
     };
   }
 
-  static Function<Event, Object> getAccessor(String dimension, Map<Long, String> currencies) {
-    return dimension.equals("currency")
-        ? event -> currencies.getOrDefault(event.advertiser(), "")
-        : getAccessor(dimension);
+  static Function<Event, Object> getAccessor(
+      String dimension, Map<Long, String> currencies, Schema schema) {
+    return switch (dimension) {
+      case "currency" -> event -> currencies.getOrDefault(event.advertiser(), "");
+      case "type" -> event -> schema.getTypeName(event.type());
+      default ->
+          schema
+              .findField(dimension)
+              .map(DeclaredField::toDimension)
+              .<Function<Event, Object>>map(
+                  declared -> event -> event.declared().getValue(declared))
+              .orElseGet(() -> getAccessor(dimension));
+    };
+  }
+
+  /** Works like {@link #parseValue(String, JsonNode)}, also for the dimensions of schema. */
+  static Object parseValue(String key, JsonNode value, Schema schema) {
+    boolean isInteger =
+        schema.findField(key).filter(field -> field.kind() == FieldKind.INTEGER).isPresent();
+    return isInteger ? (Object) Long.parseLong(value.asText()) : parseValue(key, value);
   }
 
   /** Converts the JSON value of a dimension or time key to a Long, String or OffsetDateTime. */
@@ -55,39 +74,42 @@ final class EventFields {
   }
 
   /** Returns the conjunction of an array of filters, which may be missing. */
-  static Predicate<Event> parseConjunction(JsonNode filters, Map<Long, String> currencies) {
+  static Predicate<Event> parseConjunction(
+      JsonNode filters, Map<Long, String> currencies, Schema schema) {
     return filters
         .valueStream()
-        .map(operand -> parseFilter(operand, currencies))
+        .map(operand -> parseFilter(operand, currencies, schema))
         .reduce(Predicate::and)
         .orElse(_ -> true);
   }
 
-  private static Predicate<Event> parseFilter(JsonNode filter, Map<Long, String> currencies) {
+  private static Predicate<Event> parseFilter(
+      JsonNode filter, Map<Long, String> currencies, Schema schema) {
     if (filter.has("all")) {
-      return parseConjunction(filter.get("all"), currencies);
+      return parseConjunction(filter.get("all"), currencies, schema);
     }
     if (filter.has("any")) {
       return filter
           .get("any")
           .valueStream()
-          .map(operand -> parseFilter(operand, currencies))
+          .map(operand -> parseFilter(operand, currencies, schema))
           .reduce(_ -> false, Predicate::or);
     }
     if (filter.has("not")) {
-      return parseFilter(filter.get("not"), currencies).negate();
+      return parseFilter(filter.get("not"), currencies, schema).negate();
     }
     String dimension = filter.required("dimension").asText();
     boolean ignoresCase = filter.path("ignore_case").asBoolean();
     UnaryOperator<Object> normalizer =
         value ->
             ignoresCase && value instanceof String text ? text.toUpperCase(Locale.ROOT) : value;
-    Function<Event, Object> accessor = getAccessor(dimension, currencies).andThen(normalizer);
+    Function<Event, Object> accessor =
+        getAccessor(dimension, currencies, schema).andThen(normalizer);
     Set<Object> values =
         filter
             .required("values")
             .valueStream()
-            .map(value -> parseValue(dimension, value))
+            .map(value -> parseValue(dimension, value, schema))
             .map(normalizer)
             .collect(Collectors.toSet());
     List<String> texts = values.stream().map(Object::toString).toList();

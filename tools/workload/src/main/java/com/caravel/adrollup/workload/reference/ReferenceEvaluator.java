@@ -1,8 +1,12 @@
 package com.caravel.adrollup.workload.reference;
 
+import com.caravel.adrollup.model.event.DeclaredValues;
+import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.workload.EventGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -13,11 +17,12 @@ import java.util.function.BinaryOperator;
 import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
  * Computes expected reports from request JSON and events. This package is a test oracle: of the
- * product's code it uses only the fields of {@link Event}.
+ * product's code it uses only the fields of {@link Event}, and a schema's names for them.
  */
 public final class ReferenceEvaluator {
   private static final long CHUNK_EVENTS = 16_384;
@@ -113,6 +118,19 @@ public final class ReferenceEvaluator {
     }
     return order
         .thenComparingLong(Event::revenueMicros)
-        .thenComparing(Event::reason, EventFields::compareValues);
+        .thenComparing(Event::reason, EventFields::compareValues)
+        .thenComparing(Event::declared, ReferenceEvaluator::compareDeclaredValues);
+  }
+
+  private static int compareDeclaredValues(DeclaredValues left, DeclaredValues right) {
+    return IntStream.concat(
+            DimensionGroup.listDeclared(DimensionGroup.MAX_DECLARED_COUNT).stream()
+                .mapToInt(
+                    group -> Arrays.compareUnsigned(left.getTuple(group), right.getTuple(group))),
+            Measure.listDeclaredAmounts(Measure.MAX_DECLARED_AMOUNT_COUNT).stream()
+                .mapToInt(amount -> Long.compare(left.getAmount(amount), right.getAmount(amount))))
+        .filter(order -> order != 0)
+        .findFirst()
+        .orElse(0);
   }
 }

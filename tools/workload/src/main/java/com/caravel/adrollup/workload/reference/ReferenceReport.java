@@ -1,6 +1,7 @@
 package com.caravel.adrollup.workload.reference;
 
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.schema.Schema;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -33,6 +34,7 @@ public final class ReferenceReport {
   }
 
   private final JsonNode request;
+  private final Schema schema;
   private final OptionalLong advertiser;
   private final long fromMs;
   private final long toMs;
@@ -50,7 +52,13 @@ public final class ReferenceReport {
 
   /** Creates a report under the catalog's {@code currencies} by advertiser. */
   public ReferenceReport(JsonNode request, Map<Long, String> currencies) {
+    this(request, currencies, Schema.BUILT_IN);
+  }
+
+  /** Creates a report that may name the declared fields of {@code schema}. */
+  public ReferenceReport(JsonNode request, Map<Long, String> currencies, Schema schema) {
     this.request = request;
+    this.schema = schema;
     advertiser =
         request.hasNonNull("advertiser") && !request.get("advertiser").isArray()
             ? OptionalLong.of(Long.parseLong(request.get("advertiser").asText()))
@@ -60,7 +68,7 @@ public final class ReferenceReport {
     List<Long> advertisers =
         request.path("advertiser").valueStream().map(JsonNode::asLong).toList();
     filter =
-        EventFields.parseConjunction(request.path("filters"), currencies)
+        EventFields.parseConjunction(request.path("filters"), currencies, schema)
             .and(event -> advertisers.isEmpty() || advertisers.contains(event.advertiser()));
     keyNames = getKeyNames(request);
     metricNames = getMetricNames(request);
@@ -72,12 +80,12 @@ public final class ReferenceReport {
         TimeKey timeKey = new TimeKey(name, zone, weekStart);
         keyAccessors.add((_, timeMs) -> timeKey.getValue(timeMs));
       } else {
-        Function<Event, Object> accessor = EventFields.getAccessor(name, currencies);
+        Function<Event, Object> accessor = EventFields.getAccessor(name, currencies, schema);
         keyAccessors.add((event, _) -> accessor.apply(event));
       }
     }
     if (keyNames.isEmpty()) {
-      groups.put(List.of(), new GroupTotals());
+      groups.put(List.of(), new GroupTotals(schema));
     }
   }
 
@@ -103,7 +111,7 @@ public final class ReferenceReport {
   public void addEvent(Event event) {
     if (event.eventTimeMs() >= fromMs && event.eventTimeMs() < toMs && matchesEvent(event)) {
       groups
-          .computeIfAbsent(createKey(event, event.eventTimeMs()), _ -> new GroupTotals())
+          .computeIfAbsent(createKey(event, event.eventTimeMs()), _ -> new GroupTotals(schema))
           .addEvent(event);
       matchedEventCount++;
     }
@@ -112,7 +120,8 @@ public final class ReferenceReport {
   /** Counts the events of other, which has the same request without a comparison. */
   public void addReport(ReferenceReport other) {
     other.groups.forEach(
-        (key, totals) -> groups.computeIfAbsent(key, _ -> new GroupTotals()).addTotals(totals));
+        (key, totals) ->
+            groups.computeIfAbsent(key, _ -> new GroupTotals(schema)).addTotals(totals));
     matchedEventCount += other.matchedEventCount;
   }
 
@@ -131,8 +140,8 @@ public final class ReferenceReport {
   /** Counts a matching event of the comparison range in the group of shiftedTimeMs. */
   void addPreviousEvent(Event event, long shiftedTimeMs) {
     List<Object> key = createKey(event, shiftedTimeMs);
-    groups.putIfAbsent(key, new GroupTotals());
-    previousGroups.computeIfAbsent(key, _ -> new GroupTotals()).addEvent(event);
+    groups.putIfAbsent(key, new GroupTotals(schema));
+    previousGroups.computeIfAbsent(key, _ -> new GroupTotals(schema)).addEvent(event);
   }
 
   private List<Object> createKey(Event event, long timeMs) {
@@ -186,8 +195,10 @@ public final class ReferenceReport {
   /** Returns the current row with the same keys as row; its sums are zero if no event matched. */
   public ObjectNode getRowWithKeys(JsonNode row) {
     List<Object> key =
-        keyNames.stream().map(name -> EventFields.parseValue(name, row.required(name))).toList();
-    return formatRow(new Group(key, groups.getOrDefault(key, new GroupTotals())));
+        keyNames.stream()
+            .map(name -> EventFields.parseValue(name, row.required(name), schema))
+            .toList();
+    return formatRow(new Group(key, groups.getOrDefault(key, new GroupTotals(schema))));
   }
 
   OptionalLong getAdvertiser() {
@@ -212,7 +223,7 @@ public final class ReferenceReport {
     String metric = condition.required("metric").asText();
     BigDecimal operand = new BigDecimal(condition.required("value").asText());
     int comparison;
-    if (GroupTotals.isSum(metric)) {
+    if (totals.isSum(metric)) {
       comparison = new BigDecimal(totals.getSum(metric)).compareTo(operand);
     } else {
       Double ratio = totals.getRatio(metric);
@@ -250,7 +261,7 @@ public final class ReferenceReport {
       return (left, right) ->
           sign * EventFields.compareValues(left.key().get(keyIndex), right.key().get(keyIndex));
     }
-    if (GroupTotals.isSum(field)) {
+    if (new GroupTotals(schema).isSum(field)) {
       return (left, right) ->
           sign * left.totals().getSum(field).compareTo(right.totals().getSum(field));
     }
@@ -276,14 +287,15 @@ public final class ReferenceReport {
     putMetrics(group.totals(), row);
     if (request.hasNonNull("compare")) {
       putMetrics(
-          previousGroups.getOrDefault(group.key(), new GroupTotals()), row.putObject("previous"));
+          previousGroups.getOrDefault(group.key(), new GroupTotals(schema)),
+          row.putObject("previous"));
     }
     return row;
   }
 
   private void putMetrics(GroupTotals totals, ObjectNode target) {
     for (String name : metricNames) {
-      if (GroupTotals.isSum(name)) {
+      if (totals.isSum(name)) {
         target.put(name, totals.getSum(name));
       } else {
         target.put(name, totals.getRatio(name));
