@@ -139,19 +139,20 @@ final class ServingCluster {
 
   /** Folds {@code events} into every running replica. */
   void foldEvents(List<Event> events) {
-    sentEvents.addAll(events);
+foldEvents(events, _ -> true, simulation.getTimeMs());
+}
+
+/** Folds {@code events} into the replicas that {@code isSelected} accepts. The reference counts them at once. */
+void foldEvents(List<Event> events, Predicate<String> isSelected, long watermarkMs) {
+sentEvents.addAll(events);
     winningEvents = ReferenceEvaluator.deduplicateEvents(sentEvents);
     EventBatch batch = EventBatch.of(events);
-    runOnNodes(
-        name -> true,
-        node ->
-            node.store()
-                .fold(
+    runOnNodes(isSelected, node -> node.store().fold(
                     List.of(
                         BatchSplitter.selectRange(
                             batch, topology.getShardOfNode(node.environment().nodeName()).range())),
                     Coverage.EMPTY,
-                    Map.of("east", simulation.getTimeMs())));
+                    Map.of("east", watermarkMs)));
   }
 
   void flushStores() {

@@ -38,8 +38,11 @@ public final class StoreSettings {
           4096,
           "Number of segments and cubes that a replica keeps mapped; others are mapped when read.");
 
-  public static final List<Setting<?>> ALL =
-      List.of(
+  /** Serving tables use it. Compaction must know it too; see journal/open-day-tables.md. */
+public static final Setting<Duration> CUTOFF_PERIOD =
+Setting.ofDuration("store_cutoff_period", "0s", "Interval at which the newly saved events of open days get serving tables; 0s gives them none.");
+
+public static final List<Setting<?>> ALL = List.of(CUTOFF_PERIOD,
           FLUSH_INTERVAL,
           MEMTABLE_ROWS,
           SEGMENT_ROWS,

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.serving.lifecycle;
 
+import org.jspecify.annotations.Nullable;
+import com.caravel.adrollup.store.SavedRange;
+import java.util.stream.IntStream;
 import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.serving.shard.DigestMap;
@@ -44,12 +47,28 @@ public final class DayLayout {
       Set<Long> purgedAdvertisers,
       long minDayRows,
       long minPartitionRows,
-      int nodeCount) {}
+      int nodeCount) {
+/** Returns inputs that give the rows of {@code dayShare} of a day the slots of the whole day. */
+Inputs forPartOfDay(double dayShare) {
+return new Inputs(sealsByShard, purgedAdvertisers, /* minDayRows= */ 0, (long) Math.ceil(dayShare * minPartitionRows), nodeCount);
+}
+
+private Inputs withSeals(SortedMap<Integer, Seal> newSealsByShard) {
+return new Inputs(newSealsByShard, purgedAdvertisers, minDayRows,  minPartitionRows, nodeCount);
+}
+}
+
+/**
+ * One range of saving of an open day.
+ *
+ * @param laterBuckets has the buckets of all the day's ranges after the first. Each gets a table of every range.
+ */
+record Range(RangePlanner.PlannedRange plan, SealSummary summary, DigestMap laterBuckets) {}
 
   /**
    * The table that a slot should have.
    *
-   * @param version changes with the slot's rows, and with no others
+   * @param version changes with the slot's rows, and with none of another bucket
    * @param excludedAdvertisers those of a bucket that are large or purged, ascending
    */
   record Goal(long version, long rowCount, List<Long> excludedAdvertisers) {}
@@ -59,10 +78,14 @@ public final class DayLayout {
   private final DigestMap buckets;
   private final DigestMap largeAdvertisers;
 
+/** Null for a sealed day. Otherwise the digests above are those of the day's first range, and decide only the slots. */
+private final @Nullable Range range;
+
   /** Creates the layout of {@code inputs}, whose seals have {@code summaries}. */
   DayLayout(long dayStartMs, Inputs inputs, List<SealSummary> summaries) {
     this.dayStartMs = dayStartMs;
     this.inputs = inputs;
+range = null;
     DigestMap allBuckets = DigestMap.sumMaps(summaries.stream().map(SealSummary::buckets).toList());
     long dayRowCount = allBuckets.countRows();
     boolean hasTables = dayRowCount >= inputs.minDayRows();
@@ -83,8 +106,21 @@ public final class DayLayout {
                         >= inputs.minPartitionRows());
   }
 
-  /**
-   * Returns the slots that together have the events of {@code advertiser}, or none if its bucket is
+  private DayLayout(DayLayout first, Range range) {
+this.range = range;
+dayStartMs = first.dayStartMs;
+inputs = first.inputs.withSeals(range.plan().sealsByShard());
+buckets = first.buckets;
+largeAdvertisers = first.largeAdvertisers;
+}
+
+/** Returns the layout of {@code newRange} that has the slots of this one. */
+DayLayout forRange(Range newRange) {
+return new DayLayout(this, newRange);
+}
+
+/**
+ * Returns the slots that together have the events of {@code advertiser}, or none if its bucket is
    * empty.
    *
    * @param fitsSummary whether a summary will do
@@ -93,8 +129,7 @@ public final class DayLayout {
     int partitionCount = countPartitions(advertiser);
     if (partitionCount == 0) {
       int bucket = TableSlot.findBucket(advertiser);
-      return getBucketDigest(bucket).rowCount() > 0
-          ? List.of(TableSlot.ofBucket(bucket))
+      return hasBucket(bucket) ? List.of(TableSlot.ofBucket(bucket))
           : List.of();
     }
     int dayGroup =
@@ -128,12 +163,15 @@ public final class DayLayout {
 
   /** Returns the key of the table of {@code slot}. */
   TableKey createKey(TableSlot slot) {
-    return new TableKey(slot, dayStartMs);
-  }
+    return new TableKey(slot, dayStartMs, getSavedRange());
+}
+
+SavedRange getSavedRange() {
+return range == null ? SavedRange.SEALED : range.plan().saved();
+}
 
   /** Returns whether its tables extend an open day, so that no long build should delay them. */
-  boolean isNewest() {
-    return false;
+  boolean isNewest() { return range != null && range.plan().isNewest();
   }
 
   Inputs getInputs() {
@@ -142,10 +180,7 @@ public final class DayLayout {
 
   List<TableSlot> listAllSlots() {
     List<TableSlot> slots = new ArrayList<>();
-    buckets
-        .streamKeys()
-        .filter(bucket -> getBucketDigest((int) bucket).rowCount() > 0)
-        .forEach(bucket -> slots.add(TableSlot.ofBucket((int) bucket)));
+    IntStream.range(0, TableSlot.BUCKET_COUNT).filter(this::hasBucket).forEach(bucket -> slots.add(TableSlot.ofBucket(bucket)));
     largeAdvertisers
         .streamKeys()
         .forEach(
@@ -159,8 +194,8 @@ public final class DayLayout {
   /** Returns the goal of one of {@link #listAllSlots}. */
   Goal getGoal(TableSlot slot) {
     boolean isBucket = slot.advertiser() == TableSlot.ALL_ADVERTISERS;
-    RowDigest digest =
-        isBucket ? getBucketDigest(slot.bucket()) : largeAdvertisers.getDigest(slot.advertiser());
+    // A range's summary need not list a large advertiser, so its bucket's digest names its rows.
+RowDigest digest = range != null ? range.summary().buckets().getDigest(slot.bucket()) : isBucket ? getBucketDigest(slot.bucket()) : largeAdvertisers.getDigest(slot.advertiser());
     List<Long> excluded =
         isBucket
             ? Stream.concat(
@@ -172,8 +207,13 @@ public final class DayLayout {
     HashStream64 version =
         Hashing.wyhashFinal4().hashStream().putLong(digest.rowCount()).putLong(digest.digest());
     excluded.forEach(version::putLong);
-    return new Goal(version.getAsLong(), digest.rowCount() / slot.partitionCount(), excluded);
-  }
+    long excludedRowCount = range == null ? 0 : excluded.stream().mapToLong(id -> range.summary().largeAdvertisers().getDigest(id).rowCount()).sum();
+return new Goal(version.getAsLong(), (digest.rowCount() - excludedRowCount) / slot.partitionCount(), excluded);
+}
+
+private boolean hasBucket(int bucket) {
+return (range != null && range.laterBuckets().getDigest(bucket).rowCount() > 0) || getBucketDigest(bucket).rowCount() > 0;
+}
 
   private RowDigest getBucketDigest(int bucket) {
     return largeAdvertisers

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.serving.lifecycle;
 
+import java.util.ArrayList;
+import com.caravel.adrollup.serving.shard.SealProtocol.SealSummary;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
@@ -38,6 +40,7 @@ public final class LayoutCatalog {
 
   private final NodeEnvironment environment;
   private final SealMonitor monitor;
+private final OpenDayCatalog openDays;
   private final NavigableMap<Long, DayLayout> layoutsByDay = new TreeMap<>();
 
   /** The inputs of the days whose layout is missing or outdated. */
@@ -54,6 +57,7 @@ public final class LayoutCatalog {
   public LayoutCatalog(NodeEnvironment environment) {
     this.environment = environment;
     monitor = new SealMonitor(environment);
+openDays = new OpenDayCatalog(environment, this::fetchSummaries);
     placement = new TablePlacement(environment.topology(), Set.of());
   }
 
@@ -75,7 +79,8 @@ public final class LayoutCatalog {
                 topologyVersion = environment.topology().version();
                 monitor.describeDays().ifPresent(this::compareDays);
               }
-              Iterator<Long> unloadedDays =
+              openDays.removeDays(this::isWithoutTables);
+Iterator<Long> unloadedDays =
                   List.copyOf(unloadedInputsByDay.descendingKeySet()).iterator();
               return Futures.repeatWhile(
                   environment.loop(),
@@ -83,7 +88,7 @@ public final class LayoutCatalog {
                       unloadedDays.hasNext()
                           ? loadLayout(unloadedDays.next())
                           : CompletableFuture.completedFuture(false));
-            });
+}).thenCompose(_ -> openDays.loadLayouts());
   }
 
   public TablePlacement getPlacement() {
@@ -98,7 +103,9 @@ public final class LayoutCatalog {
 
   /** Works like {@link #getLayouts} for the tables of open days. A day can have both kinds. */
   public SortedMap<Long, DayLayout> getOpenLayouts(long fromMs, long toMs) {
-    return Collections.emptySortedMap();
+    SortedMap<Long, DayLayout> layouts = new TreeMap<>();
+openDays.listDays().subSet(Grain.DAY.getCellStart(fromMs), toMs).forEach(day -> layouts.put(day, openDays.listLayouts(day).getLast()));
+return layouts;
   }
 
   /** Returns whether a node answered the last poll. */
@@ -114,7 +121,8 @@ public final class LayoutCatalog {
    */
   public int countUnplannedDays(List<Seal> localSeals) {
     Set<Long> unplannedDays = new HashSet<>(unloadedInputsByDay.keySet());
-    for (Seal seal : localSeals) {
+    unplannedDays.addAll(openDays.listUnloadedDays());
+for (Seal seal : localSeals) {
       if (monitor.hasMissedSeal(environment.nodeName(), seal)) {
         unplannedDays.add(seal.dayStartMs());
       }
@@ -124,30 +132,38 @@ public final class LayoutCatalog {
 
   /** Returns the layouts whose tables should be built. */
   List<DayLayout> listLayouts() {
-    return List.copyOf(layoutsByDay.values());
+    List<DayLayout> layouts = new ArrayList<>(layoutsByDay.values());
+openDays.listDays().forEach(day -> layouts.addAll(listRangeLayouts(day)));
+return layouts;
   }
 
   /** Returns the one of {@link #listLayouts} for the day and range of {@code key}, or null. */
   @Nullable DayLayout findLayout(TableKey key) {
-    return key.saved().isSealed() ? layoutsByDay.get(key.dayStartMs()) : null;
+    return key.saved().isSealed() ? layoutsByDay.get(key.dayStartMs()) : listRangeLayouts(key.dayStartMs()).stream().filter(layout -> layout.getSavedRange().equals(key.saved())).findFirst().orElse(null);
   }
 
   /**
    * Returns whether {@link #listLayouts} has all tables that the rows of {@code key} should have.
    */
   boolean isPlanned(TableKey key) {
-    return findLayout(key) != null;
+    return key.saved().isSealed() ? layoutsByDay.containsKey(key.dayStartMs())
+: listRangeLayouts(key.dayStartMs()).stream().anyMatch(layout -> layout.getSavedRange().toMs() >= key.saved().toMs());
   }
 
   /** Returns whether the rows of {@code key} are known to need no table. */
   boolean isWithoutTables(TableKey key) {
-    return isWithoutTables(key.dayStartMs());
+    return isWithoutTables(key.dayStartMs()) || (!key.saved().isSealed() && openDays.isRetired(key.dayStartMs()));
   }
 
   /** Returns a number that changes with the layouts, the placement or {@link #isWithoutTables}. */
   long getChangeCount() {
-    return changeCount;
-  }
+    return changeCount + openDays.getChangeCount();
+}
+
+/** A sealed day gets no further tables of ranges. Those that it has answer until they are retired. */
+private List<DayLayout> listRangeLayouts(long dayStartMs) {
+return layoutsByDay.containsKey(dayStartMs) ? List.of() : openDays.listLayouts(dayStartMs);
+}
 
   /** Returns whether a day is known to be expired, archived or empty. */
   private boolean isWithoutTables(long dayStartMs) {
@@ -175,47 +191,34 @@ public final class LayoutCatalog {
     changeCount++;
     layoutsByDay.keySet().removeIf(this::isWithoutTables);
     unloadedInputsByDay.clear();
+    newDays.sealsByDay().forEach((day, seals) -> {
+      DayLayout.Inputs inputs = createInputs(seals);
+      DayLayout layout = layoutsByDay.get(day);
+      if (!isWithoutTables(day) && (layout == null || !layout.getInputs().equals(inputs))) {
+        unloadedInputsByDay.put(day, inputs);
+      }
+    });
+    openDays.planDays(newDays.openDaysByShard(), this::createInputs);
+  }
+
+  private DayLayout.Inputs createInputs(SortedMap<Integer, Seal> sealsByShard) {
     Settings settings = environment.settings();
-    int nodeCount = Topology.REPLICATION_FACTOR * environment.topology().getActiveShards().size();
-    newDays
-        .sealsByDay()
-        .forEach(
-            (day, seals) -> {
-              DayLayout.Inputs inputs =
-                  new DayLayout.Inputs(
-                      seals,
-                      settings.get(RetentionSettings.PURGED_ADVERTISERS),
-                      settings.get(ServingSettings.MIN_DAY_ROWS),
-                      settings.get(ServingSettings.PARTITION_ROWS),
-                      nodeCount);
-              DayLayout layout = layoutsByDay.get(day);
-              if (!isWithoutTables(day) && (layout == null || !layout.getInputs().equals(inputs))) {
-                unloadedInputsByDay.put(day, inputs);
-              }
-            });
+    return new DayLayout.Inputs(sealsByShard, settings.get(RetentionSettings.PURGED_ADVERTISERS), settings.get(ServingSettings.MIN_DAY_ROWS), 
+        settings.get(ServingSettings.PARTITION_ROWS), Topology.REPLICATION_FACTOR * environment.topology().getActiveShards().size());
+  }
+
+  private CompletableFuture<List<SealSummary>> fetchSummaries(SortedMap<Integer, Seal> sealsByShard) {
+    return Futures.collectAll(sealsByShard.entrySet().stream()
+        .map(seal -> Futures.invokeSafely(() -> environment.rpc().call(
+            selectReplica(seal.getKey(), seal.getValue(), environment.random().nextLong()),
+            Lane.BACKLOG, SealProtocol.SUMMARIZE, Message.of(seal.getValue()), SUMMARY_TIMEOUT_MS)).thenApply(Message::body))
+        .toList());
   }
 
   /** Returns false after a timeout, so that a silent replica does not delay the next poll. */
   private CompletableFuture<Boolean> loadLayout(long dayStartMs) {
     DayLayout.Inputs inputs = Objects.requireNonNull(unloadedInputsByDay.get(dayStartMs));
-    return Futures.collectAll(
-            inputs.sealsByShard().entrySet().stream()
-                .map(
-                    seal ->
-                        Futures.invokeSafely(
-                            () ->
-                                environment
-                                    .rpc()
-                                    .call(
-                                        selectReplica(
-                                            seal.getKey(),
-                                            seal.getValue(),
-                                            environment.random().nextLong()),
-                                        Lane.BACKLOG,
-                                        SealProtocol.SUMMARIZE,
-                                        Message.of(seal.getValue()),
-                                        SUMMARY_TIMEOUT_MS)))
-                .toList())
+    return fetchSummaries(inputs.sealsByShard())
         .handle(
             (summaries, failure) -> {
               if (failure != null) {
@@ -225,7 +228,7 @@ public final class LayoutCatalog {
               layoutsByDay.put(
                   dayStartMs,
                   new DayLayout(
-                      dayStartMs, inputs, summaries.stream().map(Message::body).toList()));
+                      dayStartMs, inputs, summaries));
               unloadedInputsByDay.remove(dayStartMs);
               changeCount++;
               return true;

@@ -59,13 +59,21 @@ public final class SealIndex {
   private final NodeEnvironment environment;
   private final Supplier<StoreSnapshot> snapshotSupplier;
   private final Map<Seal, Entry> entriesBySeal = new HashMap<>();
-  private SealList sealList = new SealList(false, 0, null);
+  private final OpenDayIndex openDays;
+private final RangePins pins;
+
+/** Those of the ranges of open days that were asked for since the last update. */
+private final Map<Seal, Entry> rangeEntriesBySeal = new HashMap<>();
+
+private SealList sealList = new SealList(false, 0, null);
   private boolean isUpdating;
   private boolean mayHaveObsoleteFiles = true;
 
   public SealIndex(NodeEnvironment environment, Supplier<StoreSnapshot> snapshotSupplier) {
     this.environment = environment;
     this.snapshotSupplier = snapshotSupplier;
+openDays = new OpenDayIndex(environment, snapshotSupplier);
+pins = new RangePins(environment, snapshotSupplier);
     environment
         .rpc()
         .register(
@@ -88,6 +96,7 @@ public final class SealIndex {
    * Starts to index the replica's new seals, newest first, and forgets those that it has replaced.
    */
   public void updateIndex() {
+updateOpenDays(/* isEnabled= */ true);
     if (isUpdating) {
       return;
     }
@@ -115,6 +124,7 @@ public final class SealIndex {
 
   /** Forgets every seal, and deletes the files. */
   public void clearIndex() {
+updateOpenDays(/* isEnabled= */ false);
     if (!isUpdating) {
       isUpdating = true;
       mayHaveObsoleteFiles |= !entriesBySeal.isEmpty();
@@ -146,7 +156,12 @@ public final class SealIndex {
             .map(entry -> entry.advertisers().getDigest(advertiser));
   }
 
-  /** Returns the digests of all advertisers of {@code seal}, or throws {@code seal_unavailable}. */
+  /** See {@link OpenDayIndex#findDigest}. */
+Optional<RowDigest> findOpenDigest(StoreSnapshot snapshot, long dayStartMs, long advertiser, long cutoffMs) {
+return openDays.findDigest(snapshot, dayStartMs, advertiser, cutoffMs);
+}
+
+/** Returns the digests of all advertisers of {@code seal}, or throws {@code seal_unavailable}. */
   DigestMap getAdvertisers(Seal seal) {
     return getEntry(seal).advertisers();
   }
@@ -165,6 +180,9 @@ public final class SealIndex {
    * with {@code seal_unavailable} if the replica lacks the seal, or has purged that advertiser.
    */
   <T> CompletableFuture<T> readRows(Seal seal, Function<ScanSource, T> reader) {
+if (!seal.saved().isSealed()) {
+return Futures.invokeSafely(() -> pins.readRows(seal, getRanges(seal), reader));
+}
     return readSnapshot(
         StoreSnapshot.Reader.INTERACTIVE,
         snapshot -> {
@@ -204,12 +222,29 @@ public final class SealIndex {
                     .whenComplete((_, _) -> snapshot.close()));
   }
 
-  private Entry getEntry(Seal seal) {
-    return Optional.ofNullable(entriesBySeal.get(seal))
-        .orElseThrow(() -> createUnavailableError(seal));
-  }
+  private void updateOpenDays(boolean isEnabled) {
+pins.releaseIdlePins();
+rangeEntriesBySeal.clear();
+openDays.updateIndex(isEnabled, () -> {
+if (sealList.answering()) {
+var _ = publishDays();
+}
+});
+}
 
-  private static ServiceException createUnavailableError(Seal seal) {
+private Entry getEntry(Seal seal) {
+if (!seal.saved().isSealed()) {
+return rangeEntriesBySeal.computeIfAbsent(seal, _ -> createEntry(seal, DigestMap.sumMaps(getRanges(seal).stream().map(OpenDay.Range::advertisers).toList())));
+}
+return Optional.ofNullable(entriesBySeal.get(seal))
+.orElseThrow(() -> createUnavailableError(seal));
+}
+
+private List<OpenDay.Range> getRanges(Seal seal) {
+return openDays.findRanges(seal).orElseThrow(() -> createUnavailableError(seal));
+}
+
+static ServiceException createUnavailableError(Seal seal) {
     return ServiceException.unavailable(
         "seal_unavailable", "The replica cannot read " + seal, 1_000);
   }
@@ -234,7 +269,7 @@ public final class SealIndex {
   }
 
   private Optional<ReplicaDays> readDays(Predicate<Seal> isListed) {
-    ReplicaDays days = new ReplicaDays(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    ReplicaDays days = new ReplicaDays(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), openDays.describeDays());
     try (StoreSnapshot snapshot = snapshotSupplier.get()) {
       for (long dayStartMs : snapshot.getSealedRows().listDays().reversed()) {
         Optional<Seal> seal = findSeal(snapshot, dayStartMs);

@@ -52,10 +52,18 @@ public final class SealProtocol {
    * @param seals those whose digests by advertiser it knows
    * @param pendingDays those that are not sealed, not indexed yet, or damaged
    */
-  public record ReplicaDays(List<Seal> seals, List<Long> pendingDays, List<Long> archivedDays) {}
+  public record ReplicaDays(List<Seal> seals, List<Long> pendingDays, List<Long> archivedDays, OpenDays openDays) {}
 
   /** A seal's digests by bucket, and those of its largest advertisers. */
-  public record SealSummary(DigestMap buckets, DigestMap largeAdvertisers) {}
+  public record SealSummary(DigestMap buckets, DigestMap largeAdvertisers) {
+/** Returns the summary of disjoint seals. It lists only the advertisers that all of them list. */
+public static SealSummary sumSummaries(List<SealSummary> summaries) {
+return new SealSummary(
+DigestMap.sumMaps(summaries.stream().map(SealSummary::buckets).toList()),
+DigestMap.sumMaps(summaries.stream().map(SealSummary::largeAdvertisers).toList())
+.filterKeys(id -> summaries.stream().allMatch(summary -> summary.largeAdvertisers.getDigest(id).rowCount() > 0)));
+}
+}
 
   /** The events of a seal that belong in one table. */
   public record Selection(Seal seal, TableSlot slot, List<Long> excludedAdvertisers) {

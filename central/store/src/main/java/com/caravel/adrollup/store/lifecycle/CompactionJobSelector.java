@@ -1,5 +1,7 @@
 package com.caravel.adrollup.store.lifecycle;
 
+import com.caravel.adrollup.store.StoreSettings;
+import com.caravel.adrollup.store.compaction.CutoffGroups;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.Retention;
@@ -25,7 +27,10 @@ final class CompactionJobSelector {
   /** The flush intervals in which the last late events reach the files. */
   private static final int CLOSING_INTERVAL_COUNT = 3;
 
-  private final StoreState state;
+  /** Cutoffs keep partitions apart from this share of the largest segment on, as a divisor. */
+private static final int DIVIDED_PARTITION_DIVISOR = 64;
+
+private final StoreState state;
 
   CompactionJobSelector(StoreState state) {
     this.state = state;
@@ -90,9 +95,7 @@ final class CompactionJobSelector {
   /** Returns a merge of the available partitions of a day whose other partitions are in a job. */
   Optional<CompactionJob> selectPartialMerge(
       List<Partition> available, Predicate<Partition> isCubeDue) {
-    CompactionPolicy policy = state.getLimits().compactionPolicy();
-    return selectInGenerations(
-        available, partitions -> policy.selectBusyJob(partitions, isCubeDue));
+    return selectInGenerations(available, partitions -> selectBusyJob(partitions, isCubeDue));
   }
 
   /** Returns a merge of some partitions of day, none of which is in a job. */
@@ -103,9 +106,7 @@ final class CompactionJobSelector {
         day,
         partitions -> {
           if (!idle) {
-            return policy
-                .selectBusyJob(partitions, isCubeDue)
-                .or(() -> policy.selectDayBuild(partitions, age));
+            return selectBusyJob(partitions, isCubeDue).or(() -> policy.selectDayBuild(partitions, age));
           }
           Optional<CompactionJob> rewrite =
               isWholeDay(partitions) ? policy.selectRewrite(day, age) : Optional.empty();
@@ -125,7 +126,20 @@ final class CompactionJobSelector {
         stablePeriodCount);
   }
 
-  private static Optional<CompactionJob> selectInGenerations(
+  /** An idle day is not divided, because its last cutoff soon follows all of its rows. */
+private Optional<CompactionJob> selectBusyJob(List<Partition> partitions, Predicate<Partition> isCubeDue) {
+NodeEnvironment environment = state.getDirectory().environment();
+CompactionPolicy policy = state.getLimits().compactionPolicy();
+long nowMs = environment.clock().getWallTimeMs();
+return new CutoffGroups(
+environment.settings().getMillis(StoreSettings.CUTOFF_PERIOD),
+nowMs,
+state.getView().progress().watermarksMs().values().stream().reduce(nowMs, Math::min),
+policy.maxSegmentRows() / DIVIDED_PARTITION_DIVISOR)
+.dividePartitions(partitions).stream().flatMap(group -> policy.selectBusyJob(group, isCubeDue).stream()).findFirst();
+}
+
+private static Optional<CompactionJob> selectInGenerations(
       List<Partition> partitions, Function<List<Partition>, Optional<CompactionJob>> selection) {
     return partitions.stream().anyMatch(Partition::hasExpired)
         ? Optional.empty()

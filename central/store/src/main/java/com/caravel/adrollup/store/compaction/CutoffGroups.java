@@ -1,0 +1,54 @@
+package com.caravel.adrollup.store.compaction;
+
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import com.caravel.adrollup.store.version.Partition;
+import com.caravel.adrollup.store.segment.Segment;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.stream.Collectors;
+/**
+ * Keeps partitions apart at the recent cutoffs of saving. A report that reads serving tables up to a
+ * cutoff then skips the earlier partitions, and reads the later ones through their cubes. Any merge
+ * would still be correct; see {@link SavedRows}.
+ *
+ * @param periodMs the distance between cutoffs, or 0 if there are none
+ * @param watermarkMs the earliest of the sites' watermarks, behind which the cutoffs in use stay
+ * @param minRowCount a smaller partition is cheap to divide while it is read
+ */
+public record CutoffGroups(long periodMs, long nowMs, long watermarkMs, int minRowCount) {
+  /** Tables that lag further behind make reports read the raw rows of a merged segment. */
+  private static final int KEPT_CUTOFF_COUNT = 8;
+
+  private record Key(long period, boolean spansCutoff) {
+    static final Key SMALL = new Key(Long.MIN_VALUE, false);
+  }
+
+  /** Returns the sets of {@code partitions} within which jobs may be selected. */
+  public Collection<List<Partition>> dividePartitions(List<Partition> partitions) {
+    return periodMs == 0
+        ? List.of(partitions)
+        : partitions.stream().collect(Collectors.groupingBy(this::createKey, LinkedHashMap::new, Collectors.toList())).values();
+  }
+
+  private Key createKey(Partition partition) {
+    if (partition.getRowCount() < minRowCount) {
+      return Key.SMALL;
+    }
+    LongSummaryStatistics periods = new LongSummaryStatistics();
+    for (Segment segment : partition.segments()) {
+      periods.accept(findPeriod(segment.getMetadata().minSavedAtMs()));
+      periods.accept(findPeriod(segment.getMetadata().maxSavedAtMs()));
+    }
+    return new Key(periods.getMax(), periods.getMin() < periods.getMax());
+  }
+
+  /** Returns a number that is equal for the times between two kept cutoffs. */
+  private long findPeriod(long savedAtMs) {
+    long period = Math.floorDiv(savedAtMs, periodMs);
+    long watermarkPeriod = Math.floorDiv(Math.min(watermarkMs, nowMs), periodMs);
+    return period > Math.floorDiv(nowMs, periodMs) - KEPT_CUTOFF_COUNT
+        ? period
+        : Math.clamp(period, watermarkPeriod - KEPT_CUTOFF_COUNT, watermarkPeriod);
+  }
+}
