@@ -173,13 +173,14 @@ return layoutsByDay.containsKey(dayStartMs) ? List.of() : openDays.listLayouts(d
             && !days.pendingDays().contains(dayStartMs));
   }
 
-  /** Returns the replica at {@code rotation} among those that have {@code seal}, or throws. */
-  String selectReplica(int shardId, Seal seal, long rotation) {
-    List<String> replicas = monitor.listReplicas(shardId, seal);
+  /** Returns the replica at {@code rotation} among those that have {@code seal} and are not {@code avoidedNodes}, or throws. */
+String selectReplica(int shardId, Seal seal, long rotation, List<String> avoidedNodes) {
+List<String> replicas = new ArrayList<>(monitor.listReplicas(shardId, seal));
+replicas.removeAll(avoidedNodes);
     if (replicas.isEmpty()) {
       throw ServiceException.unavailable(
           "seal_unavailable",
-          "No replica of shard=%d has %s".formatted(shardId, seal),
+          "No replica of shard=%d outside avoidedNodes=%s has %s".formatted(shardId, avoidedNodes, seal),
           SUMMARY_TIMEOUT_MS);
     }
     return replicas.get(Math.floorMod(rotation, replicas.size()));
@@ -210,7 +211,7 @@ return layoutsByDay.containsKey(dayStartMs) ? List.of() : openDays.listLayouts(d
   private CompletableFuture<List<SealSummary>> fetchSummaries(SortedMap<Integer, Seal> sealsByShard) {
     return Futures.collectAll(sealsByShard.entrySet().stream()
         .map(seal -> Futures.invokeSafely(() -> environment.rpc().call(
-            selectReplica(seal.getKey(), seal.getValue(), environment.random().nextLong()),
+            selectReplica(seal.getKey(), seal.getValue(), environment.random().nextLong(), List.of()),
             Lane.BACKLOG, SealProtocol.SUMMARIZE, Message.of(seal.getValue()), SUMMARY_TIMEOUT_MS)).thenApply(Message::body))
         .toList());
   }

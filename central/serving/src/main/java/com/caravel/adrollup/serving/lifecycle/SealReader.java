@@ -104,7 +104,7 @@ final class SealReader {
 
   /** Builds the table at {@code path}, which the caller deletes after a failure. */
   CompletableFuture<StoredTable> buildTable(TableId id, String path, long heapBytes) {
-    List<Source> sources = selectSources(id.buildId());
+    List<Source> sources = selectSources(id.buildId(), List.of());
     TableFileBuilder builder =
         new TableFileBuilder(
             environment.disk(), path, key.toSpec(), createLimits(key.slot(), heapBytes));
@@ -128,7 +128,7 @@ final class SealReader {
                         () -> {
                           builder.finishTable(
                               Json.toBytes(
-                                  new TableManifest(id, digests, goal.excludedAdvertisers())));
+                                  new TableManifest(id, digests, goal.excludedAdvertisers(), sources.stream().map(Source::nodeName).toList())));
                           return StoredTable.readManifest(environment.disk(), path);
                         })));
   }
@@ -139,7 +139,7 @@ final class SealReader {
    */
   CompletableFuture<?> verifyTable(StoredTable table) {
     // Other replicas than the builder's, so that wrong rows of one replica do not pass.
-    List<Source> sources = selectSources(table.getId().buildId() + 1);
+    List<Source> sources = selectSources(table.getId().buildId(), table.getManifest().sourceNodes());
     Fingerprints fingerprints = new Fingerprints();
     PageSink sink =
         payload -> {
@@ -158,7 +158,7 @@ final class SealReader {
     try (ServingTable opened = table.openTable()) {
       if (!table
               .getManifest()
-              .equals(new TableManifest(table.getId(), digests, goal.excludedAdvertisers()))
+              .equals(new TableManifest(table.getId(), digests, goal.excludedAdvertisers(), table.getManifest().sourceNodes()))
           || !opened.getSpec().equals(key.toSpec())) {
         throw new CorruptTableException(
             table.getPath(), "Its manifest or specification differs from the shards'");
@@ -168,13 +168,13 @@ final class SealReader {
     }
   }
 
-  /** Selects one replica of each shard, or throws if one has none with the layout's seal. */
-  private List<Source> selectSources(long rotation) {
+  /** Selects one replica of each shard, or throws if one has only {@code avoidedNodes} with the layout's seal. */
+private List<Source> selectSources(long rotation, List<String> avoidedNodes) {
     return layout.getInputs().sealsByShard().entrySet().stream()
         .map(
             seal ->
                 new Source(
-                    catalog.selectReplica(seal.getKey(), seal.getValue(), rotation + seal.getKey()),
+                    catalog.selectReplica(seal.getKey(), seal.getValue(), rotation + seal.getKey(), avoidedNodes),
                     new Selection(seal.getValue(), key.slot(), goal.excludedAdvertisers())))
         .toList();
   }

@@ -11,8 +11,9 @@ import java.util.Optional;
  * @param digests of each advertiser's sealed events, summed over all shards. A partition has those
  *     of the whole advertiser.
  * @param excludedAdvertisers those of the bucket for which the table does not stand
+ * @param sourceNodes the replicas from which it was built, and against which it is not verified
  */
-public record TableManifest(TableId id, DigestMap digests, List<Long> excludedAdvertisers) {
+public record TableManifest(TableId id, DigestMap digests, List<Long> excludedAdvertisers, List<String> sourceNodes) {
   /**
    * Returns the digest of the events for which the table stands, unless it excludes the advertiser.
    */
