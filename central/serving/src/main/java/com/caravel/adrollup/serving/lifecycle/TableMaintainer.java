@@ -49,7 +49,10 @@ public final class TableMaintainer {
           .thenComparingLong(assignment -> -assignment.goal.rowCount())
           .thenComparing(assignment -> assignment.key);
 
-  private final NodeEnvironment environment;
+  /** A report needs one cutoff on the holders of all partitions, which join their ranges at different times. */
+private static final int REPLACED_ROUND_COUNT = 30;
+
+private final NodeEnvironment environment;
   private final LayoutCatalog catalog;
   private final TableStore store;
   private final TableTransfer transfer;
@@ -63,7 +66,10 @@ public final class TableMaintainer {
   /** The tables of which other nodes are now the holders. */
   private final SortedSet<TableKey> movedKeys = new TreeSet<>();
 
-  private List<Assignment> pendingAssignments = List.of();
+  /** The round in which each replaced table of an open day was first seen as such. */
+private Map<TableKey, Long> replacementRoundsByKey = new HashMap<>();
+
+private List<Assignment> pendingAssignments = List.of();
   private long catalogChangeCount = -1;
   private long storeChangeCount = -1;
   private long round;
@@ -89,7 +95,8 @@ public final class TableMaintainer {
   /** Starts the work that is due. Call it after each update of the catalog. */
   public void startRound() {
     round++;
-    diskGuard.releaseSpace();
+    deleteReplacedTables();
+diskGuard.releaseSpace();
     scrubber.scrubNextTables();
     if (!isListing && (!listPendingAssignments().isEmpty() || !movedKeys.isEmpty())) {
       isListing = true;
@@ -182,23 +189,35 @@ public final class TableMaintainer {
   }
 
   private boolean isObsolete(TableKey key) {
-    return catalog.isWithoutTables(key)
-        || (catalog.isPlanned(key)
-            && !assignmentsByKey.containsKey(key)
-            && !movedKeys.contains(key)
-            && !awaitsReplacement(key));
+    return catalog.isWithoutTables(key) || (key.saved().isSealed() && isUnassigned(key));
+  }
+
+  private boolean isUnassigned(TableKey key) {
+    return catalog.isPlanned(key) && !assignmentsByKey.containsKey(key) && !movedKeys.contains(key);
+  }
+
+  /** Deletes the tables of open days that others have replaced for {@link #REPLACED_ROUND_COUNT} rounds. */
+  private void deleteReplacedTables() {
+    var _ = listPendingAssignments();
+    Map<TableKey, Long> previous = replacementRoundsByKey;
+    replacementRoundsByKey = new HashMap<>();
+    store.deleteTables(
+        manifest -> {
+          TableKey key = manifest.id().key();
+          return !key.saved().isSealed() && isUnassigned(key) && !awaitsReplacement(key)
+              && round - replacementRoundsByKey.computeIfAbsent(key, _ -> previous.getOrDefault(key, round)) >= REPLACED_ROUND_COUNT;
+        });
   }
 
   /** Returns whether the rows of an open day's table are in one that this node has yet to get. */
   private boolean awaitsReplacement(TableKey key) {
-    return !key.saved().isSealed()
-        && assignmentsByKey.values().stream()
+    return pendingAssignments.stream()
             .anyMatch(
                 other ->
                     other.key.dayStartMs() == key.dayStartMs()
                         && other.key.slot().equals(key.slot())
                         && other.key.saved().overlapsRange(key.saved())
-                        && !other.isMetBy(store.findVerified(other.key)));
+                        );
   }
 
   /** Asks the peers for their copies of the pending tables, and starts the jobs that follow. */

@@ -109,7 +109,7 @@ final class OpenDayIndex {
         .thenCompose(
             cutoffsByDay ->
                 loop.offload(
-                    WorkerPool.LOW_PRIORITY_QUERY,
+                    WorkerPool.TABLE_EXPORT,
                     () -> {
                       Map<Long, OpenDay> known = previous.grid.equals(grid) ? previous.daysByStart : files.readDays(grid);
                       SortedMap<Long, OpenDay> days = new TreeMap<>();

@@ -22,7 +22,7 @@ import java.util.List;
  * change the rows' offsets between two pages. Confined to the event loop.
  */
 final class RangePins {
-  /** A reader that pauses for longer may get other offsets, and its table then fails the verification. */
+  /** A reader that pauses for longer may have to start again. */
   private static final long IDLE_TIMEOUT_MS = 60_000;
 
   private final NodeEnvironment environment;
@@ -67,7 +67,7 @@ final class RangePins {
   }
 
   /**
-   * Applies {@code reader} to the bodies of {@code seal} on a thread of low priority, or fails with
+   * Applies {@code reader} to the bodies of {@code seal} on a worker, or fails with
    * {@code seal_unavailable} if they are not those of {@code ranges}.
    */
   <T> CompletableFuture<T> readRows(Seal seal, List<OpenDay.Range> ranges, Function<ScanSource, T> reader) {
@@ -76,8 +76,7 @@ final class RangePins {
     pin.readerCount++;
     return environment
         .loop()
-        .offload(
-            WorkerPool.LOW_PRIORITY_QUERY,
+        .offload(WorkerPool.TABLE_EXPORT,
             () -> {
               SavedRows rows = pin.snapshot.getSavedRows();
               if (rows.computeChecksum(seal.dayStartMs(), seal.saved().toMs())

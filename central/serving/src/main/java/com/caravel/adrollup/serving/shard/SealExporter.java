@@ -126,7 +126,7 @@ public final class SealExporter {
       long startOffset =
           advertiser == request.cursor().advertiser() ? request.cursor().rowOffset() : 0;
       long scanOffset = 0;
-      for (Scan scan :
+List<Scan> scans = 
           source.planScans(
               new ScanRequest(
                   advertiser,
@@ -134,11 +134,16 @@ public final class SealExporter {
                   dayStartMs + TableKey.DAY_MS,
                   dimensions,
                   ScanRequest.SINGLE_BUCKET,
-                  /* rawOnly= */ true))) {
+                  /* rawOnly= */ true));
+int planHash = scans.stream().map(scan -> List.of(scan.getRowCount(), scan.getMinTimeMs(), scan.getMaxTimeMs())).toList().hashCode();
+if (startOffset > 0 && planHash != request.cursor().planHash()) {
+throw SealIndex.createUnavailableError(request.selection().seal());
+}
+for (Scan scan : scans) {
         int endRow =
             chunk.addRows(scan, Math.clamp(startOffset - scanOffset, 0, scan.getRowCount()));
         if (endRow < scan.getRowCount()) {
-          return new Cursor(advertiser, scanOffset + endRow);
+          return new Cursor(advertiser, scanOffset + endRow, planHash);
         }
         scanOffset += scan.getRowCount();
       }

@@ -74,9 +74,11 @@ DigestMap.sumMaps(summaries.stream().map(SealSummary::largeAdvertisers).toList()
 
   /**
    * A position in one replica's seal: after {@code rowOffset} of the rows of {@code advertiser}.
-   */
-  public record Cursor(long advertiser, long rowOffset) {
-    public static final Cursor START = new Cursor(0, 0);
+   *
+ * @param planHash identifies the order of that advertiser's rows, which compaction changes in an open day
+ */
+public record Cursor(long advertiser, long rowOffset, int planHash) {
+public static final Cursor START = new Cursor(0, 0, 0);
   }
 
   public record ExportRequest(Selection selection, Cursor cursor, boolean fingerprintsOnly) {}

@@ -1,0 +1,123 @@
+package com.caravel.adrollup.serving;
+
+import com.caravel.adrollup.model.event.EventType;
+import java.util.stream.IntStream;
+import com.caravel.adrollup.model.event.Event;
+import org.junit.jupiter.api.Test;
+import java.util.Map;
+import java.util.List;
+import com.caravel.adrollup.simulation.Simulation;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Checks when open days get tables, and how they are joined, replaced and handed over. */
+class OpenDayLifecycleTest {
+  private static final long DAY_MS = ServingCluster.DAY_MS;
+  private static final long PERIOD_MS = 4_000;
+  private static final long LARGE = 1;
+  private static final long SMALL = 2;
+  private static final int PERIOD_EVENT_COUNT = 300;
+
+  /** One bucket, one summary and four partitions. Later ranges add the large advertiser's empty bucket. */
+  private static final int TABLES_PER_RANGE = 6;
+
+  private static final long DAY_START_MS = Simulation.START_TIME_MS - DAY_MS;
+
+  private final ServingCluster cluster =
+      new ServingCluster(1, 2, ServingCluster.SETTINGS.with("store_cutoff_period", PERIOD_MS + "ms").with("serving_range_rows", "100"));
+  private int nextEventIndex;
+
+  @Test
+  void buildsEachPeriodOnceAndThenJoinsThem() {
+    runPeriods(3);
+    settleTables();
+    assertThat(listCutoffs()).hasSize(3);
+    long buildCount = cluster.sumStatuses(ServingStatus::buildCount);
+    assertThat(buildCount).isEqualTo(cluster.listHoldersByFile().size());
+
+    runIdlePeriods(25);
+    settleTables();
+    assertThat(listCutoffs()).hasSize(1);
+    assertThat(cluster.listHoldersByFile()).hasSize(TABLES_PER_RANGE).allSatisfy((_, holders) -> assertThat(holders.size()).isBetween(2, 3));
+    assertThat(cluster.sumStatuses(ServingStatus::buildCount)).isEqualTo(buildCount + TABLES_PER_RANGE);
+    assertThat(cluster.sumStatuses(ServingStatus::corruptCount)).isZero();
+  }
+
+  @Test
+  void cutoffsStayBehindTheWatermark() {
+    long watermarkMs = cluster.simulation.getTimeMs();
+    cluster.foldEvents(createEvents(PERIOD_EVENT_COUNT), _ -> true, watermarkMs);
+    cluster.simulation.runFor(5 * PERIOD_MS);
+    assertThat(listCutoffs()).isEmpty();
+
+    settleTables();
+    assertThat(listCutoffs()).hasSize(1);
+  }
+
+  @Test
+  void fewEventsWaitForMore() {
+    cluster.foldEvents(createEvents(60));
+    settleTables();
+    assertThat(listCutoffs()).isEmpty();
+
+    cluster.foldEvents(createEvents(60));
+    settleTables();
+    assertThat(listCutoffs()).hasSize(1);
+  }
+
+  @Test
+  void aRestartOfAllNodesRebuildsNothing() {
+    runPeriods(2);
+    settleTables();
+    Map<String, List<String>> expected = cluster.listHoldersByFile();
+
+    for (String nodeName : cluster.listRunningNodes()) {
+      cluster.killNode(nodeName);
+      cluster.startNode(nodeName);
+    }
+    cluster.waitForTables();
+
+    assertThat(cluster.listHoldersByFile()).isEqualTo(expected);
+    assertThat(cluster.sumStatuses(ServingStatus::buildCount)).isZero();
+  }
+
+  private void runPeriods(int periodCount) {
+    for (int period = 0; period < periodCount; period++) {
+      cluster.foldEvents(createEvents(PERIOD_EVENT_COUNT));
+      cluster.simulation.runFor(PERIOD_MS);
+    }
+  }
+
+  private void runIdlePeriods(int periodCount) {
+    for (int period = 0; period < periodCount; period++) {
+      cluster.simulation.runFor(PERIOD_MS);
+      cluster.foldEvents(List.of());
+    }
+  }
+
+  /** Moves the cutoff past all events, and waits for their tables. */
+  private void settleTables() {
+    runIdlePeriods(2);
+    cluster.simulation.runFor(2 * ServingCluster.ROUND_MS);
+    cluster.waitForTables();
+  }
+
+  private List<Long> listCutoffs() {
+    return cluster.listHoldersByFile().keySet().stream()
+        .filter(path -> path.contains("_before"))
+        .map(path -> Long.parseLong(path.replaceAll(".*_before(\\d+)_.*", "$1")))
+        .distinct()
+        .toList();
+  }
+
+  private List<Event> createEvents(int count) {
+    return IntStream.range(0, count).mapToObj(_ -> createEvent(nextEventIndex++)).toList();
+  }
+
+  private Event createEvent(int index) {
+    return Event.builder("event-" + index, DAY_START_MS + index * 7_919L % 1_000 * 80_000, EventType.IMPRESSION, index % 5 == 0 ? SMALL : LARGE)
+        .setCampaign(index % 7)
+        .setPublisher("publisher-" + index % 23)
+        .setCostMicros(index)
+        .build()
+        .withSavedAtMs(cluster.simulation.getTimeMs());
+  }
+}
