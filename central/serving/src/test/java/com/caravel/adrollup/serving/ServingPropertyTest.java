@@ -61,7 +61,7 @@ class ServingPropertyTest {
     ServingCluster cluster =
         new ServingCluster(
             seed, 1 + seed % 3, settings, seed % 2 == 0 ? 1_500 >> (seed % 3) : 1 << 20);
-    EventGenerator generator = new EventGenerator(CATALOG, EVENT_COUNT + seed, START_MS, END_MS);
+    EventGenerator generator = createGenerator(seed);
     cluster.foldEvents(
         LongStream.range(0, EVENT_COUNT)
             .mapToObj(index -> createEvent(generator, index, seed % 4 < 2, random))
@@ -69,14 +69,11 @@ class ServingPropertyTest {
     cluster.sealDays();
     cluster.waitForTables();
     QueryGenerator queries =
-        new QueryGenerator(
-            CATALOG, START_MS, END_MS, _ -> RANKS[random.nextInt(RANKS.length / 2, RANKS.length)]);
+        createQueries(random);
     int servedCount = 0;
     for (int step = 0; step < STEP_COUNT; step++) {
       for (int index = 0; index < QUERIES_PER_STEP; index++) {
-        QueryClass queryClass = index % 4 == 0 ? QueryClass.DASHBOARD : QueryClass.AD_HOC;
-        ObjectNode request =
-            varyRequest(queries.getQuery(random.nextInt(1 << 30), queryClass).request(), random);
+        ObjectNode request = createRequest(queries, index, random);
         ObjectNode answer =
             cluster.checkRequest(pickElement(cluster.listRunningNodes(), random), request);
         servedCount += ServingCluster.countServingRows(answer) > 0 ? 1 : 0;
@@ -93,8 +90,21 @@ class ServingPropertyTest {
     assertThat(servedCount).isGreaterThan(STEP_COUNT * QUERIES_PER_STEP / 4);
   }
 
-  /** With {@code sharesValues}, publishers share placements, and campaigns share creatives. */
-  private static Event createEvent(
+  static EventGenerator createGenerator(int seed) {
+return new EventGenerator(CATALOG, EVENT_COUNT + seed, START_MS, END_MS);
+}
+
+static QueryGenerator createQueries(RandomGenerator random) {
+return new QueryGenerator(CATALOG, START_MS, END_MS, _ -> RANKS[random.nextInt(RANKS.length / 2, RANKS.length)]);
+}
+
+static ObjectNode createRequest(QueryGenerator queries, int index, RandomGenerator random) {
+QueryClass queryClass = index % 4 == 0 ? QueryClass.DASHBOARD : QueryClass.AD_HOC;
+return varyRequest(queries.getQuery(random.nextInt(1 << 30), queryClass).request(), random);
+}
+
+/** With {@code sharesValues}, publishers share placements, and campaigns share creatives. */
+  static Event createEvent(
       EventGenerator generator, long index, boolean sharesValues, RandomGenerator random) {
     EventBuilder event =
         generator.getAdvertiserEvent(index, RANKS[random.nextInt(RANKS.length)]).toBuilder();
@@ -141,7 +151,7 @@ class ServingPropertyTest {
   }
 
   /** Voids, reprices or moves the events of the answer's first two groups, and adds backfills. */
-  private static List<Event> correctLeadingGroups(
+  static List<Event> correctLeadingGroups(
       ServingCluster cluster, ObjectNode request, JsonNode answer, RandomGenerator random) {
     List<Event> corrections = new ArrayList<>();
     for (JsonNode row : answer.path("rows").valueStream().limit(2).toList()) {
@@ -169,7 +179,7 @@ class ServingPropertyTest {
                         .equals(event.getValue(dimension).toString()));
   }
 
-  private static Event correctEvent(Event event, int kind, RandomGenerator random) {
+  static Event correctEvent(Event event, int kind, RandomGenerator random) {
     EventBuilder correction = event.toBuilder().setRevision(event.revision() + 1).setVoid(false);
     return switch (kind) {
       case 0, 1 -> correction.setVoid(true).build();
@@ -221,7 +231,7 @@ class ServingPropertyTest {
     }
   }
 
-  private static <T> T pickElement(List<T> elements, RandomGenerator random) {
+  static <T> T pickElement(List<T> elements, RandomGenerator random) {
     return elements.get(random.nextInt(elements.size()));
   }
 }

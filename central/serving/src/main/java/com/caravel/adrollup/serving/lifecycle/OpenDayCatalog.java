@@ -33,7 +33,13 @@ import com.caravel.adrollup.serving.shard.OpenDays;
 final class OpenDayCatalog {
   private static final Logger LOGGER = LoggerFactory.getLogger(OpenDayCatalog.class);
 
-  /** What a day's layouts follow from. The {@code inputs} are those of its first range. */
+  /**
+ * An open day gets the slots of a day with this many times the fewest rows of a range. They then depend
+ * only on the advertisers' shares, and stay the same while the day grows.
+ */
+private static final int NOMINAL_RANGE_COUNT = 64;
+
+/** What a day's layouts follow from. The {@code inputs} are those of its first range. */
   private record Plan(long cutoffMs, List<PlannedRange> ranges, DayLayout.Inputs inputs) {
     boolean hasSameLayouts(Plan other) {
       return ranges.equals(other.ranges) && inputs.equals(other.inputs);
@@ -115,8 +121,8 @@ final class OpenDayCatalog {
     List<PlannedRange> ranges = planner.planRanges(cutoffMs).orElse(List.of());
     if (!ranges.isEmpty()) {
       PlannedRange first = ranges.getFirst();
-      long elapsedMs = Math.clamp(first.saved().toMs() - dayStartMs, Math.min(grid.periodMs(), TableKey.DAY_MS), TableKey.DAY_MS);
-      Plan plan = new Plan(cutoffMs, ranges, inputsFactory.apply(first.sealsByShard()).forPartOfDay((double) elapsedMs / TableKey.DAY_MS));
+      double dayShare = (double) first.countRows() / planner.minRowCount() / NOMINAL_RANGE_COUNT;
+Plan plan = new Plan(cutoffMs, ranges, inputsFactory.apply(first.sealsByShard()).forPartOfDay(dayShare));
       if (known == null || !known.plan.hasSameLayouts(plan)) {
         unloadedPlansByDay.put(dayStartMs, plan);
       }

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.routing;
 
+import com.caravel.adrollup.serving.shard.SourceUnion;
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
@@ -103,7 +104,7 @@ final class ConfirmOperation extends ShardOperation<ConfirmOperation.Parameters,
         rows.query().toBuilder()
             .groupBy(rows.query().groupBy().subList(0, parameters.keyCount()))
             .build();
-    ShardRows.SourceUnion source = rows.selectOrdinaryRows(parameters.spansByLayer(), uncovered);
+    SourceUnion source = rows.selectOrdinaryRows(parameters.spansByLayer(), uncovered);
     if (source.sources().isEmpty()
         || uncovered.stream().anyMatch(layer -> !layer.unconfirmedDays().isEmpty())) {
       PartialResult noGroups =

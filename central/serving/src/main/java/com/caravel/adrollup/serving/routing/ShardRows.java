@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.routing;
 
+import com.caravel.adrollup.serving.shard.SourceUnion;
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.ShardPlan;
 import com.caravel.adrollup.engine.result.GroupSelection;
@@ -113,20 +114,5 @@ record ShardRows(
                 engine
                     .execute(plan, GroupSelection.ofAmountProbe(), cancellation, control)
                     .thenApply(probe -> groups.withProfile(probe.getProfile())));
-  }
-
-  /** The rows of sources that share no event. */
-  record SourceUnion(List<ScanSource> sources) implements ScanSource {
-    @Override
-    public boolean hasArchivedRows(long fromMs, long toMs) {
-      return sources.stream().anyMatch(source -> source.hasArchivedRows(fromMs, toMs));
-    }
-
-    @Override
-    public List<Scan> planScans(ScanRequest request) {
-      List<Scan> scans = new ArrayList<>();
-      sources.forEach(source -> scans.addAll(source.planScans(request)));
-      return scans;
-    }
   }
 }

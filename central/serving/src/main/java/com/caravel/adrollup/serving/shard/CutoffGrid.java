@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.shard;
 
+import com.caravel.adrollup.store.SavedRange;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.serving.placement.TableKey;
@@ -49,15 +50,20 @@ return roundDown(timeMs, periodMs);
    * Returns the first cutoff after {@code timeMs} that a replica keeps once it has reached {@code
    * latestCutoffMs}. It keeps those in the present and the previous interval of the next width.
    */
-  public long findKeptCutoffMs(long timeMs, long latestCutoffMs) {
+  long findKeptCutoffMs(long timeMs, long latestCutoffMs) {
     int level = 0;
     while (level + 1 < PERIOD_COUNTS.length
         && timeMs >= roundDown(latestCutoffMs, getWidthMs(level)) - getWidthMs(level)) {
       level++; } return findEndMs(timeMs, level);
   }
 
-  /**
-   * Returns the end of the widest interval that contains {@code timeMs} and may be joined at {@code
+  /** Returns whether a replica at {@code latestCutoffMs} has {@code cutoffMs}, or that is the start. */
+boolean isKept(long cutoffMs, long latestCutoffMs) {
+return isEnabled() && (cutoffMs == SavedRange.START_MS || (cutoffMs <= latestCutoffMs && findKeptCutoffMs(cutoffMs - 1, latestCutoffMs) == cutoffMs));
+}
+
+/**
+ * Returns the end of the widest interval that contains {@code timeMs} and may be joined at {@code
    * latestCutoffMs}, or else of its period.
    */
   public long findJoinedEndMs(long timeMs, long latestCutoffMs) {

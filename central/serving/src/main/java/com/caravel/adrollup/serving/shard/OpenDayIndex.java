@@ -86,9 +86,11 @@ final class OpenDayIndex {
    * cutoffMs}, unless the snapshot's differ from the indexed ones. Thread-safe; it may read files.
    */
   Optional<RowDigest> findDigest(StoreSnapshot snapshot, long dayStartMs, long advertiser, long cutoffMs) {
-    return !hasLocalRows(snapshot, dayStartMs) || snapshot.getRetention().isPurged(advertiser)
-        ? Optional.empty()
-        : getDay(state.daysByStart, dayStartMs).findDigest(snapshot.getSavedRows(), advertiser, cutoffMs);
+    State current = state;
+OpenDay day = getDay(current.daysByStart, dayStartMs);
+// Merges ignore a cutoff that is no longer kept, so checking one would read many rows.
+return current.grid.isKept(cutoffMs, Math.max(cutoffMs, day.latestCutoffMs())) && hasLocalRows(snapshot, dayStartMs) && !snapshot.getRetention().isPurged(advertiser)
+? day.findDigest(snapshot.getSavedRows(), advertiser, cutoffMs) : Optional.empty();
   }
 
   /** Returns the ranges that make up {@code seal}, unless this replica has other rows. */

@@ -29,10 +29,8 @@ public record OpenDays(long settledMs, List<Day> days) {
 
   /** Returns the name of the replica's bodies in {@code saved}, unless it lacks one of the two cutoffs. */
   public Optional<Seal> findSeal(CutoffGrid grid, long dayStartMs, SavedRange saved) {
-    long latestMs = getLatestCutoffMs(grid, dayStartMs);
-    if (!grid.isEnabled() || saved.toMs() > latestMs
-        || LongStream.of(saved.fromMs(), saved.toMs())
-            .anyMatch(cutoffMs -> cutoffMs != SavedRange.START_MS && grid.findKeptCutoffMs(cutoffMs - 1, latestMs) != cutoffMs)) {
+    long latestMs = grid.isEnabled() ? getLatestCutoffMs(grid, dayStartMs) : SavedRange.START_MS;
+if (!grid.isKept(saved.fromMs(), latestMs) || !grid.isKept(saved.toMs(), latestMs)) {
       return Optional.empty();
     }
     RowDigest[] sum = {RowDigest.EMPTY};

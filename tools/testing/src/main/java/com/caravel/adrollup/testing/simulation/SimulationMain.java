@@ -1,5 +1,6 @@
 package com.caravel.adrollup.testing.simulation;
 
+import com.caravel.adrollup.testing.simulation.topology.OpenDayRun;
 import com.caravel.adrollup.testing.simulation.SimulationRun.Result;
 import com.caravel.adrollup.testing.simulation.topology.ServingRun;
 import com.caravel.adrollup.testing.simulation.topology.SiteLossRun;
@@ -69,7 +70,10 @@ public final class SimulationMain implements Callable<Integer> {
           "Turns serving tables on, and seals days, splits shards, purges and expires rows. Overrides --sealing.")
   boolean usesServingTables;
 
-  private final AtomicLong startedCount = new AtomicLong();
+  @Option(names = "--open-days", description = "Builds serving tables of open days under steady traffic, and splits shards, purges and expires rows. Overrides --serving.")
+boolean servesOpenDays;
+
+private final AtomicLong startedCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
   private long passedCount;
   private Result total = Result.ZERO;
@@ -119,7 +123,9 @@ public final class SimulationMain implements Callable<Integer> {
       return SiteLossRun.runSeed(seed);
     } else if (damagesFiles) {
       return DamageRun.runSeed(seed);
-    } else if (usesServingTables) {
+    } else if (servesOpenDays) {
+return OpenDayRun.runSeed(seed);
+} else if (usesServingTables) {
       return ServingRun.runSeed(seed);
     } else if (sealsDays) {
       return SealRun.runSeed(seed);
