@@ -1,31 +1,48 @@
 package com.caravel.adrollup.serving;
 
-import com.caravel.adrollup.model.event.EventType;
-import java.util.stream.IntStream;
-import com.caravel.adrollup.model.event.Event;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
-import java.util.List;
-import com.caravel.adrollup.simulation.Simulation;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.Retention;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Checks when open days get tables, and how they are joined, replaced and handed over. */
 class OpenDayLifecycleTest {
   private static final long DAY_MS = ServingCluster.DAY_MS;
   private static final long PERIOD_MS = 4_000;
   private static final long LARGE = 1;
   private static final long SMALL = 2;
-private static final String COORDINATOR = "central-1";
+  private static final String COORDINATOR = "central-1";
   private static final int PERIOD_EVENT_COUNT = 300;
 
-  /** One bucket, one summary and four partitions.  */
+  /** One bucket, one summary and four partitions. */
   private static final int TABLES_PER_RANGE = 6;
 
   private static final long DAY_START_MS = Simulation.START_TIME_MS - DAY_MS;
 
   /** The day closes this long after the start of a test. */
-private static final long CLOSING_DELAY_MS = 200_000;
+  private static final long CLOSING_DELAY_MS = 200_000;
 
-private final ServingCluster cluster = new ServingCluster(1, 2, ServingCluster.SETTINGS.with("max_lateness", CLOSING_DELAY_MS + "ms").with("store_cutoff_period", PERIOD_MS + "ms").with("serving_range_rows", "100").with("serving_partition_rows", "400"));
+  private final ServingCluster cluster =
+      new ServingCluster(
+          1,
+          2,
+          ServingCluster.SETTINGS
+              .with("max_lateness", CLOSING_DELAY_MS + "ms")
+              .with("store_cutoff_period", PERIOD_MS + "ms")
+              .with("serving_range_rows", "100")
+              .with("serving_partition_rows", "400"));
   private int nextEventIndex;
 
   @Test
@@ -39,8 +56,11 @@ private final ServingCluster cluster = new ServingCluster(1, 2, ServingCluster.S
     runIdlePeriods(25);
     settleTables();
     assertThat(listCutoffs()).hasSize(1);
-    assertThat(cluster.listHoldersByFile()).hasSize(TABLES_PER_RANGE).allSatisfy((_, holders) -> assertThat(holders.size()).isBetween(2, 3));
-    assertThat(cluster.sumStatuses(ServingStatus::buildCount)).isEqualTo(buildCount + TABLES_PER_RANGE);
+    assertThat(cluster.listHoldersByFile())
+        .hasSize(TABLES_PER_RANGE)
+        .allSatisfy((_, holders) -> assertThat(holders.size()).isBetween(2, 3));
+    assertThat(cluster.sumStatuses(ServingStatus::buildCount))
+        .isEqualTo(buildCount + TABLES_PER_RANGE);
     assertThat(cluster.sumStatuses(ServingStatus::corruptCount)).isZero();
   }
 
@@ -83,89 +103,110 @@ private final ServingCluster cluster = new ServingCluster(1, 2, ServingCluster.S
   }
 
   @Test
-void theShardsReadOnlyWhatWasSavedOrDisplacedAfterTheCutoff() {
-runPeriods(3);
-settleTables();
-assertThat(countShardRows(LARGE)).isZero();
+  void theShardsReadOnlyWhatWasSavedOrDisplacedAfterTheCutoff() {
+    runPeriods(3);
+    settleTables();
+    assertThat(countShardRows(LARGE)).isZero();
 
-Event corrected = cluster.getWinningEvents().stream().filter(event -> event.advertiser() == LARGE).findFirst().orElseThrow();
-cluster.foldEvents(List.of(corrected.toBuilder().setRevision(1).setVoid(true).build().withSavedAtMs(cluster.simulation.getTimeMs())));
-cluster.foldEvents(createEvents(10));
-cluster.flushStores();
+    Event corrected =
+        cluster.getWinningEvents().stream()
+            .filter(event -> event.advertiser() == LARGE)
+            .findFirst()
+            .orElseThrow();
+    cluster.foldEvents(
+        List.of(
+            corrected.toBuilder()
+                .setRevision(1)
+                .setVoid(true)
+                .build()
+                .withSavedAtMs(cluster.simulation.getTimeMs())));
+    cluster.foldEvents(createEvents(10));
+    cluster.flushStores();
 
-assertThat(countShardRows(LARGE)).isEqualTo(9 + 1);
-assertThat(countShardRows(SMALL)).isEqualTo(1);
-}
+    assertThat(countShardRows(LARGE)).isEqualTo(9 + 1);
+    assertThat(countShardRows(SMALL)).isEqualTo(1);
+  }
 
-@Test
-void aBodyThatArrivesAfterItsCutoffRebuildsOnlyItsOwnTable() {
-long savedAtMs = cluster.simulation.getTimeMs();
-runPeriods(3);
-settleTables();
-long buildCount = cluster.sumStatuses(ServingStatus::buildCount);
+  @Test
+  void aBodyThatArrivesAfterItsCutoffRebuildsOnlyItsOwnTable() {
+    long savedAtMs = cluster.simulation.getTimeMs();
+    runPeriods(3);
+    settleTables();
+    long buildCount = cluster.sumStatuses(ServingStatus::buildCount);
 
-cluster.foldEvents(List.of(createEvent(1_000_000).withSavedAtMs(savedAtMs)));
-assertThat(ServingCluster.countServingRows(checkReport(SMALL))).isZero();
+    cluster.foldEvents(List.of(createEvent(1_000_000).withSavedAtMs(savedAtMs)));
+    assertThat(ServingCluster.countServingRows(checkReport(SMALL))).isZero();
 
-cluster.simulation.runFor(2 * PERIOD_MS);
-cluster.waitForTables();
-assertThat(countShardRows(SMALL)).isZero();
-assertThat(cluster.sumStatuses(ServingStatus::buildCount)).isEqualTo(buildCount + 1);
-}
+    cluster.simulation.runFor(2 * PERIOD_MS);
+    cluster.waitForTables();
+    assertThat(countShardRows(SMALL)).isZero();
+    assertThat(cluster.sumStatuses(ServingStatus::buildCount)).isEqualTo(buildCount + 1);
+  }
 
-@Test
-void everyReportReadsTablesWhileRangesAreJoinedAndTheDayIsSealed() {
-runPeriods(3);
-settleTables();
-while (cluster.simulation.getTimeMs() < Simulation.START_TIME_MS + CLOSING_DELAY_MS + 5 * PERIOD_MS) {
-runIdlePeriods(1);
-assertThat(countShardRows(LARGE) + countShardRows(SMALL)).isZero();
-}
+  @Test
+  void everyReportReadsTablesWhileRangesAreJoinedAndTheDayIsSealed() {
+    runPeriods(3);
+    settleTables();
+    while (cluster.simulation.getTimeMs()
+        < Simulation.START_TIME_MS + CLOSING_DELAY_MS + 5 * PERIOD_MS) {
+      runIdlePeriods(1);
+      assertThat(countShardRows(LARGE) + countShardRows(SMALL)).isZero();
+    }
 
-cluster.sealDay(DAY_START_MS, _ -> true);
-for (int step = 0; step < 40; step++) {
-cluster.simulation.runFor(ServingCluster.ROUND_MS / 4);
-assertThat(countShardRows(LARGE) + countShardRows(SMALL)).isZero();
-}
-assertThat(cluster.listHoldersByFile().keySet()).anyMatch(path -> !path.contains("_before"));
+    cluster.sealDay(DAY_START_MS, _ -> true);
+    for (int step = 0; step < 40; step++) {
+      cluster.simulation.runFor(ServingCluster.ROUND_MS / 4);
+      assertThat(countShardRows(LARGE) + countShardRows(SMALL)).isZero();
+    }
+    assertThat(cluster.listHoldersByFile().keySet()).anyMatch(path -> !path.contains("_before"));
 
-cluster.simulation.runFor(725 * PERIOD_MS);
-assertThat(listCutoffs()).isEmpty();
-assertThat(countShardRows(LARGE) + countShardRows(SMALL)).isZero();
-}
+    cluster.simulation.runFor(725 * PERIOD_MS);
+    assertThat(listCutoffs()).isEmpty();
+    assertThat(countShardRows(LARGE) + countShardRows(SMALL)).isZero();
+  }
 
-@Test
-void aPurgeDeletesTheAdvertisersTablesAndKeepsTheOthers() {
-runPeriods(2);
-settleTables();
+  @ParameterizedTest
+  @ValueSource(ints = {2, 6})
+  void aPurgeDeletesTheAdvertisersTablesAndKeepsThoseOfEnoughOtherRows(int periodCount) {
+    runPeriods(periodCount);
+    settleTables();
 
-cluster.changeSettings(settings -> settings.with("purged_advertisers", Long.toString(LARGE)), new Retention(Long.MIN_VALUE, Long.MIN_VALUE, Set.of(LARGE)));
-assertThat(cluster.executeRequest(COORDINATOR, createRequest(LARGE)).get("rows")).isEmpty();
+    cluster.changeSettings(
+        settings -> settings.with("purged_advertisers", Long.toString(LARGE)),
+        new Retention(Long.MIN_VALUE, Long.MIN_VALUE, Set.of(LARGE)));
+    assertThat(cluster.executeRequest(COORDINATOR, createRequest(LARGE)).get("rows")).isEmpty();
 
-cluster.simulation.runFor(5 * PERIOD_MS);
-cluster.waitForTables();
-assertThat(cluster.listHoldersByFile().keySet()).noneMatch(path -> path.contains("_advertiser" + LARGE + "_"));
-assertThat(ServingCluster.countServingRows(checkReport(SMALL))).isPositive();
-}
+    cluster.simulation.runFor(5 * PERIOD_MS);
+    cluster.waitForTables();
+    assertThat(cluster.listHoldersByFile().keySet())
+        .noneMatch(path -> path.contains("_advertiser" + LARGE + "_"));
+    assertThat(ServingCluster.countServingRows(checkReport(SMALL)) > 0).isEqualTo(periodCount == 6);
+  }
 
-/** Checks a report that must read tables, and returns the rows that it read on the shards. */
-private long countShardRows(long advertiser) {
-JsonNode answer = checkReport(advertiser);
-assertThat(ServingCluster.countServingRows(answer)).isPositive();
-return answer.requiredAt("/stats/raw_rows_scanned").asLong() + answer.requiredAt("/stats/rollup_rows_scanned").asLong();
-}
+  /** Checks a report that must read tables, and returns the rows that it read on the shards. */
+  private long countShardRows(long advertiser) {
+    JsonNode answer = checkReport(advertiser);
+    assertThat(ServingCluster.countServingRows(answer)).isPositive();
+    return answer.requiredAt("/stats/raw_rows_scanned").asLong()
+        + answer.requiredAt("/stats/rollup_rows_scanned").asLong();
+  }
 
-private JsonNode checkReport(long advertiser) {
-return cluster.checkRequest(COORDINATOR, createRequest(advertiser));
-}
+  private JsonNode checkReport(long advertiser) {
+    return cluster.checkRequest(COORDINATOR, createRequest(advertiser));
+  }
 
-private static ObjectNode createRequest(long advertiser) {
-ObjectNode request = Json.MAPPER.createObjectNode().put("advertiser", advertiser).put("from", DAY_START_MS).put("to", DAY_START_MS + DAY_MS);
-request.putArray("group_by").add("publisher");
-return request;
-}
+  private static ObjectNode createRequest(long advertiser) {
+    ObjectNode request =
+        Json.MAPPER
+            .createObjectNode()
+            .put("advertiser", advertiser)
+            .put("from", DAY_START_MS)
+            .put("to", DAY_START_MS + DAY_MS);
+    request.putArray("group_by").add("publisher");
+    return request;
+  }
 
-private void runPeriods(int periodCount) {
+  private void runPeriods(int periodCount) {
     for (int period = 0; period < periodCount; period++) {
       cluster.foldEvents(createEvents(PERIOD_EVENT_COUNT));
       cluster.simulation.runFor(PERIOD_MS);
@@ -199,7 +240,11 @@ private void runPeriods(int periodCount) {
   }
 
   private Event createEvent(int index) {
-    return Event.builder("event-" + index, DAY_START_MS + index * 7_919L % 1_000 * 80_000, EventType.IMPRESSION, index % 10 == 0 ? SMALL : LARGE)
+    return Event.builder(
+            "event-" + index,
+            DAY_START_MS + index * 7_919L % 1_000 * 80_000,
+            EventType.IMPRESSION,
+            index % 10 == 0 ? SMALL : LARGE)
         .setCampaign(index % 7)
         .setPublisher("publisher-" + index % 23)
         .setCostMicros(index)

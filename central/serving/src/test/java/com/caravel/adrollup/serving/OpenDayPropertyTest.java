@@ -1,23 +1,25 @@
 package com.caravel.adrollup.serving;
 
-import java.io.IOException;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.random.RandomGenerator;
-import com.caravel.adrollup.workload.QueryGenerator;
-import org.junit.jupiter.params.provider.MethodSource;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.caravel.adrollup.workload.EventGenerator;
-import java.util.stream.IntStream;
-import java.util.SplittableRandom;
-import com.caravel.adrollup.model.event.Event;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.workload.EventGenerator;
+import com.caravel.adrollup.workload.QueryGenerator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /**
  * Compares random reports of open days with the shards' answers and with the reference evaluator.
- * Each replica gets late events, duplicates and corrections in an order of its own, a site is cut off
- * and replays, and some bodies arrive after their cutoff.
+ * Each replica gets late events, duplicates and corrections in an order of its own, a site is cut
+ * off and replays, and some bodies arrive after their cutoff.
  */
 class OpenDayPropertyTest {
   private static final long PERIOD_MS = 2_000;
@@ -66,7 +68,9 @@ class OpenDayPropertyTest {
           long nowMs = cluster.simulation.getTimeMs();
           sendEvents(
               cluster,
-              ServingPropertyTest.correctLeadingGroups(cluster, request, answer, random).stream().map(event -> event.withSavedAtMs(nowMs)).toList(),
+              ServingPropertyTest.correctLeadingGroups(cluster, request, answer, random).stream()
+                  .map(event -> event.withSavedAtMs(nowMs))
+                  .toList(),
               random);
           var _ = cluster.checkRequest(pickNode(cluster, random), request);
         }
@@ -76,16 +80,22 @@ class OpenDayPropertyTest {
     }
     // No day is sealed, so these rows were all in tables of open days.
     assertThat(servedCount).isGreaterThan(STEP_COUNT * QUERIES_PER_STEP / 5);
-    
   }
 
   /** A tenth are copies or corrections of earlier events, which may not have arrived yet. */
-  private List<Event> createEvents(ServingCluster cluster, EventGenerator generator, RandomGenerator random) {
+  private List<Event> createEvents(
+      ServingCluster cluster, EventGenerator generator, RandomGenerator random) {
     List<Event> events = new ArrayList<>();
     for (int index = 0; index < STEP_EVENT_COUNT; index++) {
-      Event event = ServingPropertyTest.createEvent(generator, createdEvents.size(), /* sharesValues= */ true, random);
+      Event event =
+          ServingPropertyTest.createEvent(
+              generator, createdEvents.size(), /* sharesValues= */ true, random);
       if (!createdEvents.isEmpty() && random.nextInt(10) == 0) {
-        Event earlier = createdEvents.get(random.nextInt(Math.max(0, createdEvents.size() - 3 * STEP_EVENT_COUNT), createdEvents.size()));
+        Event earlier =
+            createdEvents.get(
+                random.nextInt(
+                    Math.max(0, createdEvents.size() - 3 * STEP_EVENT_COUNT),
+                    createdEvents.size()));
         event =
             switch (random.nextInt(3)) {
               case 0 -> earlier;
@@ -129,7 +139,9 @@ class OpenDayPropertyTest {
         Event old = createdEvents.get(random.nextInt(createdEvents.size()));
         sendEvents(
             cluster,
-            List.of(old.withSavedAtMs(old.savedAtMs() - PERIOD_MS), old.toBuilder().setEventId("delayed-" + random.nextLong()).build()),
+            List.of(
+                old.withSavedAtMs(old.savedAtMs() - PERIOD_MS),
+                old.toBuilder().setEventId("delayed-" + random.nextLong()).build()),
             random);
       }
       case 3 -> {
@@ -137,7 +149,11 @@ class OpenDayPropertyTest {
         cluster.simulation.getMachine(nodeName).cutPower();
         cluster.startNode(nodeName);
       }
-      case 4 -> { for (String path : cluster.listTableFiles(nodeName)) { cluster.simulation.getMachine(nodeName).getDisk().loseFile(path); } }
+      case 4 -> {
+        for (String path : cluster.listTableFiles(nodeName)) {
+          cluster.simulation.getMachine(nodeName).getDisk().loseFile(path);
+        }
+      }
       case 5 -> cluster.simulation.await(cluster.getNode(nodeName).store().compact());
       default -> cluster.simulation.runFor(5 * PERIOD_MS);
     }

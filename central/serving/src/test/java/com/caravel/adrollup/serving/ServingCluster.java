@@ -139,15 +139,22 @@ final class ServingCluster {
 
   /** Folds {@code events} into every running replica. */
   void foldEvents(List<Event> events) {
-foldEvents(events, _ -> true, simulation.getTimeMs());
-}
+    foldEvents(events, _ -> true, simulation.getTimeMs());
+  }
 
-/** Folds {@code events} into the replicas that {@code isSelected} accepts. The reference counts them at once. */
-void foldEvents(List<Event> events, Predicate<String> isSelected, long watermarkMs) {
-sentEvents.addAll(events);
+  /**
+   * Folds {@code events} into the replicas that {@code isSelected} accepts. The reference counts
+   * them at once.
+   */
+  void foldEvents(List<Event> events, Predicate<String> isSelected, long watermarkMs) {
+    sentEvents.addAll(events);
     winningEvents = ReferenceEvaluator.deduplicateEvents(sentEvents);
     EventBatch batch = EventBatch.of(events);
-    runOnNodes(isSelected, node -> node.store().fold(
+    runOnNodes(
+        isSelected,
+        node ->
+            node.store()
+                .fold(
                     List.of(
                         BatchSplitter.selectRange(
                             batch, topology.getShardOfNode(node.environment().nodeName()).range())),

@@ -194,20 +194,20 @@ class ServingLifecycleTest {
   }
 
   @Test
-void aTableIsNeverVerifiedAgainstTheReplicaThatItWasBuiltFrom() {
-cluster.startNode("central-2", WrongExports::wrapSnapshot);
-cluster.killNode("central-1");
-cluster.killNode("central-3");
+  void aTableIsNeverVerifiedAgainstTheReplicaThatItWasBuiltFrom() {
+    cluster.startNode("central-2", WrongExports::wrapSnapshot);
+    cluster.killNode("central-1");
+    cluster.killNode("central-3");
 
-cluster.simulation.runFor(60 * ServingCluster.ROUND_MS);
+    cluster.simulation.runFor(60 * ServingCluster.ROUND_MS);
 
-assertThat(cluster.sumStatuses(ServingStatus::buildCount)).isPositive();
-assertThat(countServingRows("central-4", SMALL)).isZero();
-assertThat(countServingRows("central-4", LARGE)).isZero();
-}
+    assertThat(cluster.sumStatuses(ServingStatus::buildCount)).isPositive();
+    assertThat(countServingRows("central-4", SMALL)).isZero();
+    assertThat(countServingRows("central-4", LARGE)).isZero();
+  }
 
-@Test
-void verificationRejectsTablesFromAReplicaThatExportsWrongAmounts() {
+  @Test
+  void verificationRejectsTablesFromAReplicaThatExportsWrongAmounts() {
     cluster.startNode("central-2", WrongExports::wrapSnapshot);
 
     for (int round = 0; round < 30; round++) {

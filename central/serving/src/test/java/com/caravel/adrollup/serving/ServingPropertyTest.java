@@ -68,8 +68,7 @@ class ServingPropertyTest {
             .toList());
     cluster.sealDays();
     cluster.waitForTables();
-    QueryGenerator queries =
-        createQueries(random);
+    QueryGenerator queries = createQueries(random);
     int servedCount = 0;
     for (int step = 0; step < STEP_COUNT; step++) {
       for (int index = 0; index < QUERIES_PER_STEP; index++) {
@@ -91,19 +90,20 @@ class ServingPropertyTest {
   }
 
   static EventGenerator createGenerator(int seed) {
-return new EventGenerator(CATALOG, EVENT_COUNT + seed, START_MS, END_MS);
-}
+    return new EventGenerator(CATALOG, EVENT_COUNT + seed, START_MS, END_MS);
+  }
 
-static QueryGenerator createQueries(RandomGenerator random) {
-return new QueryGenerator(CATALOG, START_MS, END_MS, _ -> RANKS[random.nextInt(RANKS.length / 2, RANKS.length)]);
-}
+  static QueryGenerator createQueries(RandomGenerator random) {
+    return new QueryGenerator(
+        CATALOG, START_MS, END_MS, _ -> RANKS[random.nextInt(RANKS.length / 2, RANKS.length)]);
+  }
 
-static ObjectNode createRequest(QueryGenerator queries, int index, RandomGenerator random) {
-QueryClass queryClass = index % 4 == 0 ? QueryClass.DASHBOARD : QueryClass.AD_HOC;
-return varyRequest(queries.getQuery(random.nextInt(1 << 30), queryClass).request(), random);
-}
+  static ObjectNode createRequest(QueryGenerator queries, int index, RandomGenerator random) {
+    QueryClass queryClass = index % 4 == 0 ? QueryClass.DASHBOARD : QueryClass.AD_HOC;
+    return varyRequest(queries.getQuery(random.nextInt(1 << 30), queryClass).request(), random);
+  }
 
-/** With {@code sharesValues}, publishers share placements, and campaigns share creatives. */
+  /** With {@code sharesValues}, publishers share placements, and campaigns share creatives. */
   static Event createEvent(
       EventGenerator generator, long index, boolean sharesValues, RandomGenerator random) {
     EventBuilder event =

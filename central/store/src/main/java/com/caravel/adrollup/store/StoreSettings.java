@@ -39,10 +39,15 @@ public final class StoreSettings {
           "Number of segments and cubes that a replica keeps mapped; others are mapped when read.");
 
   /** Serving tables use it. Compaction must know it too; see journal/open-day-tables.md. */
-public static final Setting<Duration> CUTOFF_PERIOD =
-Setting.ofDuration("store_cutoff_period", "0s", "Interval at which the newly saved events of open days get serving tables; 0s gives them none.");
+  public static final Setting<Duration> CUTOFF_PERIOD =
+      Setting.ofDuration(
+          "store_cutoff_period",
+          "0s",
+          "Interval at which the newly saved events of open days get serving tables; 0s gives them none.");
 
-public static final List<Setting<?>> ALL = List.of(CUTOFF_PERIOD,
+  public static final List<Setting<?>> ALL =
+      List.of(
+          CUTOFF_PERIOD,
           FLUSH_INTERVAL,
           MEMTABLE_ROWS,
           SEGMENT_ROWS,

@@ -1,8 +1,5 @@
 package com.caravel.adrollup.serving.lifecycle;
 
-import org.jspecify.annotations.Nullable;
-import com.caravel.adrollup.store.SavedRange;
-import java.util.stream.IntStream;
 import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.serving.shard.DigestMap;
@@ -10,13 +7,16 @@ import com.caravel.adrollup.serving.shard.SealProtocol;
 import com.caravel.adrollup.serving.shard.SealProtocol.Seal;
 import com.caravel.adrollup.serving.shard.SealProtocol.SealSummary;
 import com.caravel.adrollup.store.RowDigest;
+import com.caravel.adrollup.store.SavedRange;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tables that one UTC day should have. It is a function of the shards' seals, the settings and
@@ -48,22 +48,31 @@ public final class DayLayout {
       long minDayRows,
       long minPartitionRows,
       int nodeCount) {
-/** Returns inputs that give the rows of {@code dayShare} of a day the slots of the whole day. */
-Inputs forPartOfDay(double dayShare) {
-return new Inputs(sealsByShard, purgedAdvertisers, /* minDayRows= */ 0, (long) Math.ceil(dayShare * minPartitionRows), nodeCount);
-}
+    /**
+     * Returns inputs that give the rows of {@code dayShare} of a day the slots of the whole day.
+     */
+    Inputs forPartOfDay(double dayShare) {
+      return new Inputs(
+          sealsByShard,
+          purgedAdvertisers,
+          /* minDayRows= */ 0,
+          (long) Math.ceil(dayShare * minPartitionRows),
+          nodeCount);
+    }
 
-private Inputs withSeals(SortedMap<Integer, Seal> newSealsByShard) {
-return new Inputs(newSealsByShard, purgedAdvertisers, minDayRows,  minPartitionRows, nodeCount);
-}
-}
+    private Inputs withSeals(SortedMap<Integer, Seal> newSealsByShard) {
+      return new Inputs(
+          newSealsByShard, purgedAdvertisers, minDayRows, minPartitionRows, nodeCount);
+    }
+  }
 
-/**
- * One range of saving of an open day.
- *
- * @param laterBuckets has the buckets of all the day's ranges after the first. Each gets a table of every range.
- */
-record Range(RangePlanner.PlannedRange plan, SealSummary summary, DigestMap laterBuckets) {}
+  /**
+   * One range of saving of an open day.
+   *
+   * @param laterBuckets has the buckets of all the day's ranges after the first. Each gets a table
+   *     of every range.
+   */
+  record Range(RangePlanner.PlannedRange plan, SealSummary summary, DigestMap laterBuckets) {}
 
   /**
    * The table that a slot should have.
@@ -78,14 +87,17 @@ record Range(RangePlanner.PlannedRange plan, SealSummary summary, DigestMap late
   private final DigestMap buckets;
   private final DigestMap largeAdvertisers;
 
-/** Null for a sealed day. Otherwise the digests above are those of the day's first range, and decide only the slots. */
-private final @Nullable Range range;
+  /**
+   * Null for a sealed day. Otherwise the digests above are those of the day's first range, and
+   * decide only the slots.
+   */
+  private final @Nullable Range range;
 
   /** Creates the layout of {@code inputs}, whose seals have {@code summaries}. */
   DayLayout(long dayStartMs, Inputs inputs, List<SealSummary> summaries) {
     this.dayStartMs = dayStartMs;
     this.inputs = inputs;
-range = null;
+    range = null;
     DigestMap allBuckets = DigestMap.sumMaps(summaries.stream().map(SealSummary::buckets).toList());
     long dayRowCount = allBuckets.countRows();
     boolean hasTables = dayRowCount >= inputs.minDayRows();
@@ -107,20 +119,20 @@ range = null;
   }
 
   private DayLayout(DayLayout first, Range range) {
-this.range = range;
-dayStartMs = first.dayStartMs;
-inputs = first.inputs.withSeals(range.plan().sealsByShard());
-buckets = first.buckets;
-largeAdvertisers = first.largeAdvertisers;
-}
+    this.range = range;
+    dayStartMs = first.dayStartMs;
+    inputs = first.inputs.withSeals(range.plan().sealsByShard());
+    buckets = first.buckets;
+    largeAdvertisers = first.largeAdvertisers;
+  }
 
-/** Returns the layout of {@code newRange} that has the slots of this one. */
-DayLayout forRange(Range newRange) {
-return new DayLayout(this, newRange);
-}
+  /** Returns the layout of {@code newRange} that has the slots of this one. */
+  DayLayout forRange(Range newRange) {
+    return new DayLayout(this, newRange);
+  }
 
-/**
- * Returns the slots that together have the events of {@code advertiser}, or none if its bucket is
+  /**
+   * Returns the slots that together have the events of {@code advertiser}, or none if its bucket is
    * empty.
    *
    * @param fitsSummary whether a summary will do
@@ -129,8 +141,7 @@ return new DayLayout(this, newRange);
     int partitionCount = countPartitions(advertiser);
     if (partitionCount == 0) {
       int bucket = TableSlot.findBucket(advertiser);
-      return hasBucket(bucket) ? List.of(TableSlot.ofBucket(bucket))
-          : List.of();
+      return hasBucket(bucket) ? List.of(TableSlot.ofBucket(bucket)) : List.of();
     }
     int dayGroup =
         Math.floorMod(
@@ -164,14 +175,15 @@ return new DayLayout(this, newRange);
   /** Returns the key of the table of {@code slot}. */
   TableKey createKey(TableSlot slot) {
     return new TableKey(slot, dayStartMs, getSavedRange());
-}
+  }
 
-SavedRange getSavedRange() {
-return range == null ? SavedRange.SEALED : range.plan().saved();
-}
+  SavedRange getSavedRange() {
+    return range == null ? SavedRange.SEALED : range.plan().saved();
+  }
 
   /** Returns whether its tables extend an open day, so that no long build should delay them. */
-  boolean isNewest() { return range != null && range.plan().isNewest();
+  boolean isNewest() {
+    return range != null && range.plan().isNewest();
   }
 
   Inputs getInputs() {
@@ -180,7 +192,9 @@ return range == null ? SavedRange.SEALED : range.plan().saved();
 
   List<TableSlot> listAllSlots() {
     List<TableSlot> slots = new ArrayList<>();
-    IntStream.range(0, TableSlot.BUCKET_COUNT).filter(this::hasBucket).forEach(bucket -> slots.add(TableSlot.ofBucket(bucket)));
+    IntStream.range(0, TableSlot.BUCKET_COUNT)
+        .filter(this::hasBucket)
+        .forEach(bucket -> slots.add(TableSlot.ofBucket(bucket)));
     largeAdvertisers
         .streamKeys()
         .forEach(
@@ -195,7 +209,12 @@ return range == null ? SavedRange.SEALED : range.plan().saved();
   Goal getGoal(TableSlot slot) {
     boolean isBucket = slot.advertiser() == TableSlot.ALL_ADVERTISERS;
     // A range's summary need not list a large advertiser, so its bucket's digest names its rows.
-RowDigest digest = range != null ? range.summary().buckets().getDigest(slot.bucket()) : isBucket ? getBucketDigest(slot.bucket()) : largeAdvertisers.getDigest(slot.advertiser());
+    RowDigest digest =
+        range != null
+            ? range.summary().buckets().getDigest(slot.bucket())
+            : isBucket
+                ? getBucketDigest(slot.bucket())
+                : largeAdvertisers.getDigest(slot.advertiser());
     List<Long> excluded =
         isBucket
             ? Stream.concat(
@@ -207,13 +226,22 @@ RowDigest digest = range != null ? range.summary().buckets().getDigest(slot.buck
     HashStream64 version =
         Hashing.wyhashFinal4().hashStream().putLong(digest.rowCount()).putLong(digest.digest());
     excluded.forEach(version::putLong);
-    long excludedRowCount = range == null ? 0 : excluded.stream().mapToLong(id -> range.summary().largeAdvertisers().getDigest(id).rowCount()).sum();
-return new Goal(version.getAsLong(), (digest.rowCount() - excludedRowCount) / slot.partitionCount(), excluded);
-}
+    long excludedRowCount =
+        range == null
+            ? 0
+            : excluded.stream()
+                .mapToLong(id -> range.summary().largeAdvertisers().getDigest(id).rowCount())
+                .sum();
+    return new Goal(
+        version.getAsLong(),
+        (digest.rowCount() - excludedRowCount) / slot.partitionCount(),
+        excluded);
+  }
 
-private boolean hasBucket(int bucket) {
-return (range != null && range.laterBuckets().getDigest(bucket).rowCount() > 0) || getBucketDigest(bucket).rowCount() > 0;
-}
+  private boolean hasBucket(int bucket) {
+    return (range != null && range.laterBuckets().getDigest(bucket).rowCount() > 0)
+        || getBucketDigest(bucket).rowCount() > 0;
+  }
 
   private RowDigest getBucketDigest(int bucket) {
     return largeAdvertisers

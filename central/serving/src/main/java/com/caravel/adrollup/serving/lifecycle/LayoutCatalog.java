@@ -1,7 +1,5 @@
 package com.caravel.adrollup.serving.lifecycle;
 
-import java.util.ArrayList;
-import com.caravel.adrollup.serving.shard.SealProtocol.SealSummary;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
@@ -11,11 +9,13 @@ import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.serving.placement.TablePlacement;
 import com.caravel.adrollup.serving.shard.SealProtocol;
 import com.caravel.adrollup.serving.shard.SealProtocol.Seal;
+import com.caravel.adrollup.serving.shard.SealProtocol.SealSummary;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -40,7 +40,7 @@ public final class LayoutCatalog {
 
   private final NodeEnvironment environment;
   private final SealMonitor monitor;
-private final OpenDayCatalog openDays;
+  private final OpenDayCatalog openDays;
   private final NavigableMap<Long, DayLayout> layoutsByDay = new TreeMap<>();
 
   /** The inputs of the days whose layout is missing or outdated. */
@@ -57,7 +57,7 @@ private final OpenDayCatalog openDays;
   public LayoutCatalog(NodeEnvironment environment) {
     this.environment = environment;
     monitor = new SealMonitor(environment);
-openDays = new OpenDayCatalog(environment, this::fetchSummaries);
+    openDays = new OpenDayCatalog(environment, this::fetchSummaries);
     placement = new TablePlacement(environment.topology(), Set.of());
   }
 
@@ -80,7 +80,7 @@ openDays = new OpenDayCatalog(environment, this::fetchSummaries);
                 monitor.describeDays().ifPresent(this::compareDays);
               }
               openDays.removeDays(this::isWithoutTables);
-Iterator<Long> unloadedDays =
+              Iterator<Long> unloadedDays =
                   List.copyOf(unloadedInputsByDay.descendingKeySet()).iterator();
               return Futures.repeatWhile(
                   environment.loop(),
@@ -88,7 +88,8 @@ Iterator<Long> unloadedDays =
                       unloadedDays.hasNext()
                           ? loadLayout(unloadedDays.next())
                           : CompletableFuture.completedFuture(false));
-}).thenCompose(_ -> openDays.loadLayouts());
+            })
+        .thenCompose(_ -> openDays.loadLayouts());
   }
 
   public TablePlacement getPlacement() {
@@ -104,8 +105,11 @@ Iterator<Long> unloadedDays =
   /** Works like {@link #getLayouts} for the tables of open days. A day can have both kinds. */
   public SortedMap<Long, DayLayout> getOpenLayouts(long fromMs, long toMs) {
     SortedMap<Long, DayLayout> layouts = new TreeMap<>();
-openDays.listDays().subSet(Grain.DAY.getCellStart(fromMs), toMs).forEach(day -> layouts.put(day, openDays.listLayouts(day).getLast()));
-return layouts;
+    openDays
+        .listDays()
+        .subSet(Grain.DAY.getCellStart(fromMs), toMs)
+        .forEach(day -> layouts.put(day, openDays.listLayouts(day).getLast()));
+    return layouts;
   }
 
   /** Returns whether a node answered the last poll. */
@@ -122,7 +126,7 @@ return layouts;
   public int countUnplannedDays(List<Seal> localSeals) {
     Set<Long> unplannedDays = new HashSet<>(unloadedInputsByDay.keySet());
     unplannedDays.addAll(openDays.listUnloadedDays());
-for (Seal seal : localSeals) {
+    for (Seal seal : localSeals) {
       if (monitor.hasMissedSeal(environment.nodeName(), seal)) {
         unplannedDays.add(seal.dayStartMs());
       }
@@ -133,37 +137,47 @@ for (Seal seal : localSeals) {
   /** Returns the layouts whose tables should be built. */
   List<DayLayout> listLayouts() {
     List<DayLayout> layouts = new ArrayList<>(layoutsByDay.values());
-openDays.listDays().forEach(day -> layouts.addAll(listRangeLayouts(day)));
-return layouts;
+    openDays.listDays().forEach(day -> layouts.addAll(listRangeLayouts(day)));
+    return layouts;
   }
 
   /** Returns the one of {@link #listLayouts} for the day and range of {@code key}, or null. */
   @Nullable DayLayout findLayout(TableKey key) {
-    return key.saved().isSealed() ? layoutsByDay.get(key.dayStartMs()) : listRangeLayouts(key.dayStartMs()).stream().filter(layout -> layout.getSavedRange().equals(key.saved())).findFirst().orElse(null);
+    return key.saved().isSealed()
+        ? layoutsByDay.get(key.dayStartMs())
+        : listRangeLayouts(key.dayStartMs()).stream()
+            .filter(layout -> layout.getSavedRange().equals(key.saved()))
+            .findFirst()
+            .orElse(null);
   }
 
   /**
    * Returns whether {@link #listLayouts} has all tables that the rows of {@code key} should have.
    */
   boolean isPlanned(TableKey key) {
-    return key.saved().isSealed() ? layoutsByDay.containsKey(key.dayStartMs())
-: listRangeLayouts(key.dayStartMs()).stream().anyMatch(layout -> layout.getSavedRange().toMs() >= key.saved().toMs());
+    return key.saved().isSealed()
+        ? layoutsByDay.containsKey(key.dayStartMs())
+        : listRangeLayouts(key.dayStartMs()).stream()
+            .anyMatch(layout -> layout.getSavedRange().toMs() >= key.saved().toMs());
   }
 
   /** Returns whether the rows of {@code key} are known to need no table. */
   boolean isWithoutTables(TableKey key) {
-    return isWithoutTables(key.dayStartMs()) || (!key.saved().isSealed() && openDays.isRetired(key.dayStartMs()));
+    return isWithoutTables(key.dayStartMs())
+        || (!key.saved().isSealed() && openDays.isRetired(key.dayStartMs()));
   }
 
   /** Returns a number that changes with the layouts, the placement or {@link #isWithoutTables}. */
   long getChangeCount() {
     return changeCount + openDays.getChangeCount();
-}
+  }
 
-/** A sealed day gets no further tables of ranges. Those that it has answer until they are retired. */
-private List<DayLayout> listRangeLayouts(long dayStartMs) {
-return layoutsByDay.containsKey(dayStartMs) ? List.of() : openDays.listLayouts(dayStartMs);
-}
+  /**
+   * A sealed day gets no further tables of ranges. Those that it has answer until they are retired.
+   */
+  private List<DayLayout> listRangeLayouts(long dayStartMs) {
+    return layoutsByDay.containsKey(dayStartMs) ? List.of() : openDays.listLayouts(dayStartMs);
+  }
 
   /** Returns whether a day is known to be expired, archived or empty. */
   private boolean isWithoutTables(long dayStartMs) {
@@ -173,14 +187,18 @@ return layoutsByDay.containsKey(dayStartMs) ? List.of() : openDays.listLayouts(d
             && !days.pendingDays().contains(dayStartMs));
   }
 
-  /** Returns the replica at {@code rotation} among those that have {@code seal} and are not {@code avoidedNodes}, or throws. */
-String selectReplica(int shardId, Seal seal, long rotation, List<String> avoidedNodes) {
-List<String> replicas = new ArrayList<>(monitor.listReplicas(shardId, seal));
-replicas.removeAll(avoidedNodes);
+  /**
+   * Returns the replica at {@code rotation} among those that have {@code seal} and are not {@code
+   * avoidedNodes}, or throws.
+   */
+  String selectReplica(int shardId, Seal seal, long rotation, List<String> avoidedNodes) {
+    List<String> replicas = new ArrayList<>(monitor.listReplicas(shardId, seal));
+    replicas.removeAll(avoidedNodes);
     if (replicas.isEmpty()) {
       throw ServiceException.unavailable(
           "seal_unavailable",
-          "No replica of shard=%d outside avoidedNodes=%s has %s".formatted(shardId, avoidedNodes, seal),
+          "No replica of shard=%d outside avoidedNodes=%s has %s"
+              .formatted(shardId, avoidedNodes, seal),
           SUMMARY_TIMEOUT_MS);
     }
     return replicas.get(Math.floorMod(rotation, replicas.size()));
@@ -192,28 +210,51 @@ replicas.removeAll(avoidedNodes);
     changeCount++;
     layoutsByDay.keySet().removeIf(this::isWithoutTables);
     unloadedInputsByDay.clear();
-    newDays.sealsByDay().forEach((day, seals) -> {
-      DayLayout.Inputs inputs = createInputs(seals);
-      DayLayout layout = layoutsByDay.get(day);
-      if (!isWithoutTables(day) && (layout == null || !layout.getInputs().equals(inputs))) {
-        unloadedInputsByDay.put(day, inputs);
-      }
-    });
+    newDays
+        .sealsByDay()
+        .forEach(
+            (day, seals) -> {
+              DayLayout.Inputs inputs = createInputs(seals);
+              DayLayout layout = layoutsByDay.get(day);
+              if (!isWithoutTables(day) && (layout == null || !layout.getInputs().equals(inputs))) {
+                unloadedInputsByDay.put(day, inputs);
+              }
+            });
     openDays.planDays(newDays.openDaysByShard(), this::createInputs);
   }
 
   private DayLayout.Inputs createInputs(SortedMap<Integer, Seal> sealsByShard) {
     Settings settings = environment.settings();
-    return new DayLayout.Inputs(sealsByShard, settings.get(RetentionSettings.PURGED_ADVERTISERS), settings.get(ServingSettings.MIN_DAY_ROWS), 
-        settings.get(ServingSettings.PARTITION_ROWS), Topology.REPLICATION_FACTOR * environment.topology().getActiveShards().size());
+    return new DayLayout.Inputs(
+        sealsByShard,
+        settings.get(RetentionSettings.PURGED_ADVERTISERS),
+        settings.get(ServingSettings.MIN_DAY_ROWS),
+        settings.get(ServingSettings.PARTITION_ROWS),
+        Topology.REPLICATION_FACTOR * environment.topology().getActiveShards().size());
   }
 
-  private CompletableFuture<List<SealSummary>> fetchSummaries(SortedMap<Integer, Seal> sealsByShard) {
-    return Futures.collectAll(sealsByShard.entrySet().stream()
-        .map(seal -> Futures.invokeSafely(() -> environment.rpc().call(
-            selectReplica(seal.getKey(), seal.getValue(), environment.random().nextLong(), List.of()),
-            Lane.BACKLOG, SealProtocol.SUMMARIZE, Message.of(seal.getValue()), SUMMARY_TIMEOUT_MS)).thenApply(Message::body))
-        .toList());
+  private CompletableFuture<List<SealSummary>> fetchSummaries(
+      SortedMap<Integer, Seal> sealsByShard) {
+    return Futures.collectAll(
+        sealsByShard.entrySet().stream()
+            .map(
+                seal ->
+                    Futures.invokeSafely(
+                            () ->
+                                environment
+                                    .rpc()
+                                    .call(
+                                        selectReplica(
+                                            seal.getKey(),
+                                            seal.getValue(),
+                                            environment.random().nextLong(),
+                                            List.of()),
+                                        Lane.BACKLOG,
+                                        SealProtocol.SUMMARIZE,
+                                        Message.of(seal.getValue()),
+                                        SUMMARY_TIMEOUT_MS))
+                        .thenApply(Message::body))
+            .toList());
   }
 
   /** Returns false after a timeout, so that a silent replica does not delay the next poll. */
@@ -226,10 +267,7 @@ replicas.removeAll(avoidedNodes);
                 LOGGER.debug("Loading the layout of dayStartMs={} failed", dayStartMs, failure);
                 return Futures.unwrap(failure) instanceof ServiceException;
               }
-              layoutsByDay.put(
-                  dayStartMs,
-                  new DayLayout(
-                      dayStartMs, inputs, summaries));
+              layoutsByDay.put(dayStartMs, new DayLayout(dayStartMs, inputs, summaries));
               unloadedInputsByDay.remove(dayStartMs);
               changeCount++;
               return true;

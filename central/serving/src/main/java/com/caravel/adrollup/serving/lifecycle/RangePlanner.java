@@ -1,32 +1,41 @@
 package com.caravel.adrollup.serving.lifecycle;
 
-import com.caravel.adrollup.serving.shard.SealProtocol.Seal;
-import java.util.TreeMap;
-import java.util.Optional;
-import java.util.ArrayList;
-import com.caravel.adrollup.store.SavedRange;
-import java.util.SortedMap;
 import com.caravel.adrollup.serving.shard.CutoffGrid;
-import java.util.List;
-import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.serving.shard.OpenDays;
+import com.caravel.adrollup.serving.shard.SealProtocol.Seal;
+import com.caravel.adrollup.store.RowDigest;
+import com.caravel.adrollup.store.SavedRange;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
 /**
- * Divides one open day into the ranges of saving that should have tables. The result is a function of
- * what the replicas have listed, so all nodes compute the same one.
+ * Divides one open day into the ranges of saving that should have tables. The result is a function
+ * of what the replicas have listed, so all nodes compute the same one.
  *
  * @param replicasByShard the lists of the answering replicas
  * @param minRowCount the fewest bodies of a range
  */
-record RangePlanner(CutoffGrid grid, long dayStartMs, SortedMap<Integer, List<OpenDays>> replicasByShard, long minRowCount) {
-  /** A range has at least the inverse of this share of the earlier rows, so late events get few tables. */
+record RangePlanner(
+    CutoffGrid grid,
+    long dayStartMs,
+    SortedMap<Integer, List<OpenDays>> replicasByShard,
+    long minRowCount) {
+  /**
+   * A range has at least the inverse of this share of the earlier rows, so late events get few
+   * tables.
+   */
   private static final int MIN_SHARE_DIVISOR = 1024;
 
   /**
    * One range's rows.
    *
    * @param sealsByShard omits the shards without any
-   * @param isNewest whether it ends with a single period, and so extends the day instead of joining ranges
+   * @param isNewest whether it ends with a single period, and so extends the day instead of joining
+   *     ranges
    */
   record PlannedRange(SavedRange saved, SortedMap<Integer, Seal> sealsByShard, boolean isNewest) {
     long countRows() {
@@ -34,12 +43,19 @@ record RangePlanner(CutoffGrid grid, long dayStartMs, SortedMap<Integer, List<Op
     }
   }
 
-  /** Returns the latest cutoff that two replicas of each shard have reached, or its only answering one. */
+  /**
+   * Returns the latest cutoff that two replicas of each shard have reached, or its only answering
+   * one.
+   */
   long findCommonCutoffMs() {
     return replicasByShard.values().stream()
         .mapToLong(
             replicas -> {
-              long[] cutoffsMs = replicas.stream().mapToLong(replica -> replica.getLatestCutoffMs(grid, dayStartMs)).sorted().toArray();
+              long[] cutoffsMs =
+                  replicas.stream()
+                      .mapToLong(replica -> replica.getLatestCutoffMs(grid, dayStartMs))
+                      .sorted()
+                      .toArray();
               return cutoffsMs[Math.max(0, cutoffsMs.length - 2)];
             })
         .min()
@@ -47,15 +63,17 @@ record RangePlanner(CutoffGrid grid, long dayStartMs, SortedMap<Integer, List<Op
   }
 
   /**
-   * Returns consecutive ranges from the start of the day to at most {@code cutoffMs}, or nothing if a
-   * shard has no replica that knows one of them.
+   * Returns consecutive ranges from the start of the day to at most {@code cutoffMs}, or nothing if
+   * a shard has no replica that knows one of them.
    */
   Optional<List<PlannedRange>> planRanges(long cutoffMs) {
     List<PlannedRange> ranges = new ArrayList<>();
     long earlierRowCount = 0;
     for (long timeMs = findFirstTimeMs(); timeMs < cutoffMs; ) {
       long endMs = grid.findJoinedEndMs(timeMs, cutoffMs);
-      SavedRange saved = new SavedRange(ranges.isEmpty() ? SavedRange.START_MS : ranges.getLast().saved.toMs(), endMs);
+      SavedRange saved =
+          new SavedRange(
+              ranges.isEmpty() ? SavedRange.START_MS : ranges.getLast().saved.toMs(), endMs);
       Optional<SortedMap<Integer, Seal>> seals = electSeals(saved);
       if (seals.isEmpty()) {
         return Optional.empty();
@@ -63,7 +81,8 @@ record RangePlanner(CutoffGrid grid, long dayStartMs, SortedMap<Integer, List<Op
       PlannedRange range = new PlannedRange(saved, seals.get(), !grid.isJoined(timeMs, cutoffMs));
       // Rows after a closed day's last range would make reports divide its sealed segments.
       boolean isLast = endMs == grid.getFinalCutoffMs(dayStartMs) && !ranges.isEmpty();
-      if (range.countRows() >= (isLast ? 1 : Math.max(minRowCount, earlierRowCount / MIN_SHARE_DIVISOR))) {
+      if (range.countRows()
+          >= (isLast ? 1 : Math.max(minRowCount, earlierRowCount / MIN_SHARE_DIVISOR))) {
         ranges.add(range);
         earlierRowCount += range.countRows();
       }
@@ -87,7 +106,8 @@ record RangePlanner(CutoffGrid grid, long dayStartMs, SortedMap<Integer, List<Op
     for (Map.Entry<Integer, List<OpenDays>> shard : replicasByShard.entrySet()) {
       Seal seal =
           SealMonitor.electSeals(
-                  shard.getValue().stream().flatMap(replica -> replica.findSeal(grid, dayStartMs, saved).stream()))
+                  shard.getValue().stream()
+                      .flatMap(replica -> replica.findSeal(grid, dayStartMs, saved).stream()))
               .get(dayStartMs);
       if (seal == null) {
         return Optional.empty();

@@ -1,9 +1,8 @@
 package com.caravel.adrollup.serving.lifecycle;
 
-import java.util.stream.Stream;
+import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.serving.shard.CutoffGrid;
 import com.caravel.adrollup.serving.shard.OpenDays;
-import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.serving.shard.SealProtocol;
 import com.caravel.adrollup.serving.shard.SealProtocol.ReplicaDays;
 import com.caravel.adrollup.serving.shard.SealProtocol.Seal;
@@ -23,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +45,11 @@ final class SealMonitor {
    * @param sealsByDay the seals by shard, of the days that every shard has sealed or has no rows of
    * @param pendingDays the other days that are on a local disk of every shard that has them
    * @param openDaysByShard the lists of the answering replicas
-*/
-record ClusterDays(SortedMap<Long, SortedMap<Integer, Seal>> sealsByDay, Set<Long> pendingDays,   SortedMap<Integer, List<OpenDays>> openDaysByShard) {}
+   */
+  record ClusterDays(
+      SortedMap<Long, SortedMap<Integer, Seal>> sealsByDay,
+      Set<Long> pendingDays,
+      SortedMap<Integer, List<OpenDays>> openDaysByShard) {}
 
   private static final class Peer {
     long fingerprint;
@@ -115,15 +118,18 @@ record ClusterDays(SortedMap<Long, SortedMap<Integer, Seal>> sealsByDay, Set<Lon
   /** Returns nothing unless a replica of every shard answered the last poll. */
   Optional<ClusterDays> describeDays() {
     ClusterDays result = new ClusterDays(new TreeMap<>(), new HashSet<>(), new TreeMap<>());
-Set<Long> archivedDays = new HashSet<>();
+    Set<Long> archivedDays = new HashSet<>();
     for (Shard shard : shards) {
       List<ReplicaDays> replicas =
           shard.replicas().stream().flatMap(name -> findDays(name).stream()).toList();
       if (replicas.isEmpty()) {
         return Optional.empty();
       }
-      result.openDaysByShard().put(shard.id(), replicas.stream().map(ReplicaDays::openDays).toList());
-Map<Long, Seal> seals = electSeals(replicas.stream().flatMap(replica -> replica.seals().stream()));
+      result
+          .openDaysByShard()
+          .put(shard.id(), replicas.stream().map(ReplicaDays::openDays).toList());
+      Map<Long, Seal> seals =
+          electSeals(replicas.stream().flatMap(replica -> replica.seals().stream()));
       seals.forEach(
           (day, seal) ->
               result.sealsByDay().computeIfAbsent(day, _ -> new TreeMap<>()).put(shard.id(), seal));
@@ -142,8 +148,8 @@ Map<Long, Seal> seals = electSeals(replicas.stream().flatMap(replica -> replica.
 
   /** Returns each day's seal that most replicas have, and of those the largest. */
   static Map<Long, Seal> electSeals(Stream<Seal> votes) {
-Map<Seal, Integer> votesBySeal = new HashMap<>();
-votes.forEach(seal -> votesBySeal.merge(seal, 1, Integer::sum));
+    Map<Seal, Integer> votesBySeal = new HashMap<>();
+    votes.forEach(seal -> votesBySeal.merge(seal, 1, Integer::sum));
     Comparator<Seal> order =
         Comparator.comparingInt((Seal seal) -> votesBySeal.getOrDefault(seal, 0))
             .thenComparing(SEAL_ORDER);
@@ -152,8 +158,18 @@ votes.forEach(seal -> votesBySeal.merge(seal, 1, Integer::sum));
   }
 
   private boolean hasSeal(String nodeName, Seal seal) {
-    return findDays(nodeName).filter(days -> seal.saved().isSealed() ? days.seals().contains(seal)
-: days.openDays().findSeal(CutoffGrid.fromSettings(environment.settings()), seal.dayStartMs(), seal.saved()).equals(Optional.of(seal))).isPresent();
+    return findDays(nodeName)
+        .filter(
+            days ->
+                seal.saved().isSealed()
+                    ? days.seals().contains(seal)
+                    : days.openDays()
+                        .findSeal(
+                            CutoffGrid.fromSettings(environment.settings()),
+                            seal.dayStartMs(),
+                            seal.saved())
+                        .equals(Optional.of(seal)))
+        .isPresent();
   }
 
   private Optional<ReplicaDays> findDays(String nodeName) {

@@ -128,7 +128,11 @@ final class SealReader {
                         () -> {
                           builder.finishTable(
                               Json.toBytes(
-                                  new TableManifest(id, digests, goal.excludedAdvertisers(), sources.stream().map(Source::nodeName).toList())));
+                                  new TableManifest(
+                                      id,
+                                      digests,
+                                      goal.excludedAdvertisers(),
+                                      sources.stream().map(Source::nodeName).toList())));
                           return StoredTable.readManifest(environment.disk(), path);
                         })));
   }
@@ -139,7 +143,8 @@ final class SealReader {
    */
   CompletableFuture<?> verifyTable(StoredTable table) {
     // Other replicas than the builder's, so that wrong rows of one replica do not pass.
-    List<Source> sources = selectSources(table.getId().buildId(), table.getManifest().sourceNodes());
+    List<Source> sources =
+        selectSources(table.getId().buildId(), table.getManifest().sourceNodes());
     Fingerprints fingerprints = new Fingerprints();
     PageSink sink =
         payload -> {
@@ -158,7 +163,12 @@ final class SealReader {
     try (ServingTable opened = table.openTable()) {
       if (!table
               .getManifest()
-              .equals(new TableManifest(table.getId(), digests, goal.excludedAdvertisers(), table.getManifest().sourceNodes()))
+              .equals(
+                  new TableManifest(
+                      table.getId(),
+                      digests,
+                      goal.excludedAdvertisers(),
+                      table.getManifest().sourceNodes()))
           || !opened.getSpec().equals(key.toSpec())) {
         throw new CorruptTableException(
             table.getPath(), "Its manifest or specification differs from the shards'");
@@ -168,13 +178,17 @@ final class SealReader {
     }
   }
 
-  /** Selects one replica of each shard, or throws if one has only {@code avoidedNodes} with the layout's seal. */
-private List<Source> selectSources(long rotation, List<String> avoidedNodes) {
+  /**
+   * Selects one replica of each shard, or throws if one has only {@code avoidedNodes} with the
+   * layout's seal.
+   */
+  private List<Source> selectSources(long rotation, List<String> avoidedNodes) {
     return layout.getInputs().sealsByShard().entrySet().stream()
         .map(
             seal ->
                 new Source(
-                    catalog.selectReplica(seal.getKey(), seal.getValue(), rotation + seal.getKey(), avoidedNodes),
+                    catalog.selectReplica(
+                        seal.getKey(), seal.getValue(), rotation + seal.getKey(), avoidedNodes),
                     new Selection(seal.getValue(), key.slot(), goal.excludedAdvertisers())))
         .toList();
   }

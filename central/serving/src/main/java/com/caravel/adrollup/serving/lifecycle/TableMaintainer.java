@@ -49,10 +49,13 @@ public final class TableMaintainer {
           .thenComparingLong(assignment -> -assignment.goal.rowCount())
           .thenComparing(assignment -> assignment.key);
 
-  /** A report needs one cutoff on the holders of all partitions, which join their ranges at different times. */
-private static final int REPLACED_ROUND_COUNT = 30;
+  /**
+   * A report needs one cutoff on the holders of all partitions, which join their ranges at
+   * different times.
+   */
+  private static final int REPLACED_ROUND_COUNT = 30;
 
-private final NodeEnvironment environment;
+  private final NodeEnvironment environment;
   private final LayoutCatalog catalog;
   private final TableStore store;
   private final TableTransfer transfer;
@@ -67,9 +70,9 @@ private final NodeEnvironment environment;
   private final SortedSet<TableKey> movedKeys = new TreeSet<>();
 
   /** The round in which each replaced table of an open day was first seen as such. */
-private Map<TableKey, Long> replacementRoundsByKey = new HashMap<>();
+  private Map<TableKey, Long> replacementRoundsByKey = new HashMap<>();
 
-private List<Assignment> pendingAssignments = List.of();
+  private List<Assignment> pendingAssignments = List.of();
   private long catalogChangeCount = -1;
   private long storeChangeCount = -1;
   private long round;
@@ -96,7 +99,7 @@ private List<Assignment> pendingAssignments = List.of();
   public void startRound() {
     round++;
     deleteReplacedTables();
-diskGuard.releaseSpace();
+    diskGuard.releaseSpace();
     scrubber.scrubNextTables();
     if (!isListing && (!listPendingAssignments().isEmpty() || !movedKeys.isEmpty())) {
       isListing = true;
@@ -196,7 +199,10 @@ diskGuard.releaseSpace();
     return catalog.isPlanned(key) && !assignmentsByKey.containsKey(key) && !movedKeys.contains(key);
   }
 
-  /** Deletes the tables of open days that others have replaced for {@link #REPLACED_ROUND_COUNT} rounds. */
+  /**
+   * Deletes the tables of open days that others have replaced for {@link #REPLACED_ROUND_COUNT}
+   * rounds.
+   */
   private void deleteReplacedTables() {
     var _ = listPendingAssignments();
     Map<TableKey, Long> previous = replacementRoundsByKey;
@@ -204,20 +210,24 @@ diskGuard.releaseSpace();
     store.deleteTables(
         manifest -> {
           TableKey key = manifest.id().key();
-          return !key.saved().isSealed() && isUnassigned(key) && !awaitsReplacement(key)
-              && round - replacementRoundsByKey.computeIfAbsent(key, _ -> previous.getOrDefault(key, round)) >= REPLACED_ROUND_COUNT;
+          return !key.saved().isSealed()
+              && isUnassigned(key)
+              && !awaitsReplacement(key)
+              && round
+                      - replacementRoundsByKey.computeIfAbsent(
+                          key, _ -> previous.getOrDefault(key, round))
+                  >= REPLACED_ROUND_COUNT;
         });
   }
 
   /** Returns whether the rows of an open day's table are in one that this node has yet to get. */
   private boolean awaitsReplacement(TableKey key) {
     return pendingAssignments.stream()
-            .anyMatch(
-                other ->
-                    other.key.dayStartMs() == key.dayStartMs()
-                        && other.key.slot().equals(key.slot())
-                        && other.key.saved().overlapsRange(key.saved())
-                        );
+        .anyMatch(
+            other ->
+                other.key.dayStartMs() == key.dayStartMs()
+                    && other.key.slot().equals(key.slot())
+                    && other.key.saved().overlapsRange(key.saved()));
   }
 
   /** Asks the peers for their copies of the pending tables, and starts the jobs that follow. */

@@ -13,7 +13,8 @@ import java.util.Optional;
  * @param excludedAdvertisers those of the bucket for which the table does not stand
  * @param sourceNodes the replicas from which it was built, and against which it is not verified
  */
-public record TableManifest(TableId id, DigestMap digests, List<Long> excludedAdvertisers, List<String> sourceNodes) {
+public record TableManifest(
+    TableId id, DigestMap digests, List<Long> excludedAdvertisers, List<String> sourceNodes) {
   /**
    * Returns the digest of the events for which the table stands, unless it excludes the advertiser.
    */

@@ -26,9 +26,13 @@ public final class ServingSettings {
           "Fewest events of all advertisers in a UTC day that has serving tables.");
 
   public static final Setting<Long> RANGE_ROWS =
-Setting.ofLong("serving_range_rows", 8_000_000, "Fewest newly saved events of an open day that get serving tables.");
+      Setting.ofLong(
+          "serving_range_rows",
+          8_000_000,
+          "Fewest newly saved events of an open day that get serving tables.");
 
-public static final List<Setting<?>> ALL = List.of(ENABLED, PARTITION_ROWS, MIN_DAY_ROWS, RANGE_ROWS);
+  public static final List<Setting<?>> ALL =
+      List.of(ENABLED, PARTITION_ROWS, MIN_DAY_ROWS, RANGE_ROWS);
 
   private ServingSettings() {}
 

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.serving.routing;
 
-import com.caravel.adrollup.serving.shard.SourceUnion;
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
@@ -15,6 +14,7 @@ import com.caravel.adrollup.query.session.DayStripe;
 import com.caravel.adrollup.query.session.ShardOperation;
 import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.serving.shard.SealIndex;
+import com.caravel.adrollup.serving.shard.SourceUnion;
 import com.caravel.adrollup.serving.shard.TableSpan;
 import com.caravel.adrollup.serving.shard.UncoveredRows;
 import com.caravel.adrollup.store.ScanSource;

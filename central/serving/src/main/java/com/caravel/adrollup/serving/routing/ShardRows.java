@@ -1,6 +1,5 @@
 package com.caravel.adrollup.serving.routing;
 
-import com.caravel.adrollup.serving.shard.SourceUnion;
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.ShardPlan;
 import com.caravel.adrollup.engine.result.GroupSelection;
@@ -13,10 +12,9 @@ import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.report.RangeSource;
 import com.caravel.adrollup.query.session.DayStripe;
 import com.caravel.adrollup.serving.shard.SealIndex;
+import com.caravel.adrollup.serving.shard.SourceUnion;
 import com.caravel.adrollup.serving.shard.TableSpan;
 import com.caravel.adrollup.serving.shard.UncoveredRows;
-import com.caravel.adrollup.store.Scan;
-import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.ScanSource;
 import com.caravel.adrollup.store.StoreSnapshot;
 import java.util.ArrayList;

@@ -1,19 +1,20 @@
 package com.caravel.adrollup.serving.shard;
 
 import com.caravel.adrollup.serving.shard.SealProtocol.Seal;
-import java.util.TreeMap;
-import java.util.Optional;
-import com.caravel.adrollup.store.SavedRange;
-import java.util.List;
-import java.util.SortedMap;
 import com.caravel.adrollup.store.RowDigest;
-import java.util.stream.LongStream;
+import com.caravel.adrollup.store.SavedRange;
 import com.caravel.adrollup.store.SavedRows;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
 /**
- * The digests by advertiser of one replica's bodies of a UTC day, up to a cutoff of saving. Checksums
- * tie them to the rows, so they are valid for every snapshot that has the same checksums, and no
- * change of the store has to invalidate them. Immutable.
+ * The digests by advertiser of one replica's bodies of a UTC day, up to a cutoff of saving.
+ * Checksums tie them to the rows, so they are valid for every snapshot that has the same checksums,
+ * and no change of the store has to invalidate them. Immutable.
  *
  * @param ranges the non-empty ones between the kept cutoffs, ascending
  */
@@ -25,11 +26,15 @@ record OpenDay(long dayStartMs, long latestCutoffMs, List<Range> ranges) {
    * @param endChecksum the same at {@code toMs}
    * @param total the sum of {@code advertisers}
    */
-  record Range(long toMs, long startChecksum, long endChecksum, DigestMap advertisers, RowDigest total) {
+  record Range(
+      long toMs, long startChecksum, long endChecksum, DigestMap advertisers, RowDigest total) {
     Range joinRange(Range next) {
       return new Range(
-          next.toMs, startChecksum, next.endChecksum,
-          DigestMap.sumMaps(List.of(advertisers, next.advertisers)), total.plus(next.total));
+          next.toMs,
+          startChecksum,
+          next.endChecksum,
+          DigestMap.sumMaps(List.of(advertisers, next.advertisers)),
+          total.plus(next.total));
     }
 
     Range withEnd(long newToMs) {
@@ -50,14 +55,19 @@ record OpenDay(long dayStartMs, long latestCutoffMs, List<Range> ranges) {
     return rows.computeChecksum(dayStartMs, cutoffMs) == getEndChecksum(earlier)
             && !rows.hasUnflushedBodies(advertiser, dayStartMs, cutoffMs)
         ? Optional.of(
-            earlier.stream().map(range -> range.advertisers.getDigest(advertiser)).reduce(RowDigest.EMPTY, RowDigest::plus))
+            earlier.stream()
+                .map(range -> range.advertisers.getDigest(advertiser))
+                .reduce(RowDigest.EMPTY, RowDigest::plus))
         : Optional.empty();
   }
 
   /** Returns the ranges that together have the digest of {@code seal}, if there are any. */
   Optional<List<Range>> findRanges(Seal seal) {
     List<Range> selected = listRanges(seal.saved());
-    return selected.stream().map(Range::total).reduce(RowDigest.EMPTY, RowDigest::plus).equals(seal.digest())
+    return selected.stream()
+            .map(Range::total)
+            .reduce(RowDigest.EMPTY, RowDigest::plus)
+            .equals(seal.digest())
         ? Optional.of(selected)
         : Optional.empty();
   }
@@ -69,33 +79,40 @@ record OpenDay(long dayStartMs, long latestCutoffMs, List<Range> ranges) {
   }
 
   /**
-   * Returns the digests of {@code rows} up to {@code cutoffMs}. It reads the rows after the last range
-   * that they still match.
+   * Returns the digests of {@code rows} up to {@code cutoffMs}. It reads the rows after the last
+   * range that they still match.
    */
   OpenDay updateDigests(SavedRows rows, CutoffGrid grid, long cutoffMs) {
-    if (cutoffMs == SavedRange.START_MS || (cutoffMs == latestCutoffMs && rows.computeChecksum(dayStartMs, cutoffMs) == getEndChecksum(ranges))) {
+    if (cutoffMs == SavedRange.START_MS
+        || (cutoffMs == latestCutoffMs
+            && rows.computeChecksum(dayStartMs, cutoffMs) == getEndChecksum(ranges))) {
       return this;
     }
     List<Range> updated = new ArrayList<>(ranges.subList(0, countValidRanges(rows, cutoffMs)));
     long fromMs = updated.isEmpty() ? SavedRange.START_MS : updated.getLast().toMs;
     // Times of saving that are unknown or before the day all belong to its first range.
-    long timeMs = updated.isEmpty() ? Math.max(dayStartMs - 1, rows.findMinSavedAtMs(dayStartMs)) : fromMs;
+    long timeMs =
+        updated.isEmpty() ? Math.max(dayStartMs - 1, rows.findMinSavedAtMs(dayStartMs)) : fromMs;
     LongStream.Builder cutoffs = LongStream.builder().add(fromMs);
     while (timeMs < cutoffMs) {
       timeMs = grid.findKeptCutoffMs(timeMs, cutoffMs);
       cutoffs.add(timeMs);
     }
     long[] cutoffsMs = cutoffs.build().toArray();
-    List<SavedRows.RangeDigests> digests = cutoffsMs.length == 1 ? List.of() : rows.computeDigests(dayStartMs, cutoffsMs);
+    List<SavedRows.RangeDigests> digests =
+        cutoffsMs.length == 1 ? List.of() : rows.computeDigests(dayStartMs, cutoffsMs);
     for (int index = 0; index < digests.size(); index++) {
       SavedRows.RangeDigests added = digests.get(index);
       if (added.checksum() != 0) {
         long startChecksum = getEndChecksum(updated);
         updated.add(
             new Range(
-                cutoffsMs[index + 1], startChecksum, startChecksum + added.checksum(),
+                cutoffsMs[index + 1],
+                startChecksum,
+                startChecksum + added.checksum(),
                 DigestMap.of(added.digestsByAdvertiser()),
-                added.digestsByAdvertiser().values().stream().reduce(RowDigest.EMPTY, RowDigest::plus)));
+                added.digestsByAdvertiser().values().stream()
+                    .reduce(RowDigest.EMPTY, RowDigest::plus)));
       }
     }
     return new OpenDay(dayStartMs, cutoffMs, joinRanges(updated, grid, cutoffMs));
@@ -105,7 +122,9 @@ record OpenDay(long dayStartMs, long latestCutoffMs, List<Range> ranges) {
   private int countValidRanges(SavedRows rows, long cutoffMs) {
     int validCount = 0;
     int maxCount = listRanges(new SavedRange(SavedRange.START_MS, cutoffMs)).size();
-    for (int count = maxCount; validCount < maxCount; count = Math.ceilDiv(validCount + maxCount, 2)) {
+    for (int count = maxCount;
+        validCount < maxCount;
+        count = Math.ceilDiv(validCount + maxCount, 2)) {
       Range last = ranges.get(count - 1);
       if (rows.computeChecksum(dayStartMs, last.toMs) == last.endChecksum) {
         validCount = count;
@@ -120,13 +139,18 @@ record OpenDay(long dayStartMs, long latestCutoffMs, List<Range> ranges) {
     List<Range> joined = new ArrayList<>();
     for (Range range : ranges) {
       Range moved = range.withEnd(grid.findKeptCutoffMs(range.toMs - 1, latestCutoffMs));
-      joined.add(!joined.isEmpty() && joined.getLast().toMs == moved.toMs ? joined.removeLast().joinRange(moved) : moved);
+      joined.add(
+          !joined.isEmpty() && joined.getLast().toMs == moved.toMs
+              ? joined.removeLast().joinRange(moved)
+              : moved);
     }
     return List.copyOf(joined);
   }
 
   private List<Range> listRanges(SavedRange saved) {
-    return ranges.stream().filter(range -> range.toMs > saved.fromMs() && range.toMs <= saved.toMs()).toList();
+    return ranges.stream()
+        .filter(range -> range.toMs > saved.fromMs() && range.toMs <= saved.toMs())
+        .toList();
   }
 
   private static long getEndChecksum(List<Range> ranges) {

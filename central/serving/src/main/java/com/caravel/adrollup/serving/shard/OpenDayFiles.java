@@ -1,25 +1,26 @@
 package com.caravel.adrollup.serving.shard;
 
-import com.caravel.adrollup.transport.Disk;
-import java.io.IOException;
-import java.util.Collection;
-import java.util.TreeMap;
-import java.util.Optional;
-import org.slf4j.Logger;
-import java.util.Set;
-import java.util.TreeSet;
-import java.time.LocalDate;
-import com.caravel.adrollup.store.SavedRange;
 import com.caravel.adrollup.serving.placement.TableKey;
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.Map;
-import org.slf4j.LoggerFactory;
-import java.util.List;
+import com.caravel.adrollup.store.SavedRange;
+import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.StateFile;
+import java.io.IOException;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
- * Keeps each range of the {@link OpenDay}s in a file, so that a start need not read their rows again.
- * The files are a cache. Methods block, and calls must not overlap.
+ * Keeps each range of the {@link OpenDay}s in a file, so that a start need not read their rows
+ * again. The files are a cache. Methods block, and calls must not overlap.
  */
 record OpenDayFiles(Disk disk) {
   private static final Logger LOGGER = LoggerFactory.getLogger(OpenDayFiles.class);
@@ -29,17 +30,25 @@ record OpenDayFiles(Disk disk) {
   record StoredRange(long dayStartMs, long periodMs, OpenDay.Range range) {
     StateFile<StoredRange> getFile() {
       return openFile(
-          "%s_%d_%016x_%016x".formatted(
-                  LocalDate.ofEpochDay(dayStartMs / TableKey.DAY_MS), range.toMs(), range.startChecksum(), range.endChecksum()));
+          "%s_%d_%016x_%016x"
+              .formatted(
+                  LocalDate.ofEpochDay(dayStartMs / TableKey.DAY_MS),
+                  range.toMs(),
+                  range.startChecksum(),
+                  range.endChecksum()));
     }
   }
 
-  /** Returns each day with the stored ranges of {@code grid} that follow each other from its start. */
+  /**
+   * Returns each day with the stored ranges of {@code grid} that follow each other from its start.
+   */
   Map<Long, OpenDay> readDays(CutoffGrid grid) throws IOException {
     List<StoredRange> stored = new ArrayList<>();
     for (String name : disk.list(DIRECTORY)) {
       try {
-        Optional.ofNullable(openFile(name).read(disk)).filter(file -> file.periodMs == grid.periodMs()).ifPresent(stored::add);
+        Optional.ofNullable(openFile(name).read(disk))
+            .filter(file -> file.periodMs == grid.periodMs())
+            .ifPresent(stored::add);
       } catch (IOException | RuntimeException e) {
         LOGGER.warn("Recomputing the digests of the unreadable file={}: {}", name, e.toString());
       }
@@ -47,14 +56,18 @@ record OpenDayFiles(Disk disk) {
     stored.sort(Comparator.comparingLong(file -> file.range.toMs()));
     Map<Long, List<OpenDay.Range>> rangesByDay = new TreeMap<>();
     for (StoredRange file : stored) {
-      List<OpenDay.Range> ranges = rangesByDay.computeIfAbsent(file.dayStartMs, _ -> new ArrayList<>());
-      if (ranges.isEmpty() ? file.range.startChecksum() == 0
-          : file.range.startChecksum() == ranges.getLast().endChecksum() && file.range.toMs() > ranges.getLast().toMs()) {
+      List<OpenDay.Range> ranges =
+          rangesByDay.computeIfAbsent(file.dayStartMs, _ -> new ArrayList<>());
+      if (ranges.isEmpty()
+          ? file.range.startChecksum() == 0
+          : file.range.startChecksum() == ranges.getLast().endChecksum()
+              && file.range.toMs() > ranges.getLast().toMs()) {
         ranges.add(file.range);
       }
     }
     Map<Long, OpenDay> days = new TreeMap<>();
-    rangesByDay.forEach((day, ranges) -> days.put(day, new OpenDay(day, SavedRange.START_MS, List.copyOf(ranges))));
+    rangesByDay.forEach(
+        (day, ranges) -> days.put(day, new OpenDay(day, SavedRange.START_MS, List.copyOf(ranges))));
     return days;
   }
 

@@ -1,28 +1,29 @@
 package com.caravel.adrollup.serving.shard;
 
-import com.caravel.adrollup.transport.NodeEnvironment;
-import java.util.Optional;
-import org.slf4j.Logger;
-import com.caravel.adrollup.store.error.CorruptStoreException;
-import java.util.TreeMap;
-import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.serving.placement.TableKey;
+import com.caravel.adrollup.serving.shard.SealProtocol.Seal;
 import com.caravel.adrollup.store.RowDigest;
+import com.caravel.adrollup.store.SavedRange;
 import com.caravel.adrollup.store.SavedRows;
 import com.caravel.adrollup.store.StoreSettings;
-import com.caravel.adrollup.transport.WorkerPool;
-import java.util.SortedMap;
 import com.caravel.adrollup.store.StoreSnapshot;
-import com.caravel.adrollup.store.SavedRange;
-import java.util.concurrent.CompletableFuture;
-import com.caravel.adrollup.serving.placement.TableKey;
-import java.util.function.Supplier;
+import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.transport.EventLoop;
-import java.util.Map;
-import org.slf4j.LoggerFactory;
-import java.util.Objects;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.WorkerPool;
 import java.util.Collections;
-import com.caravel.adrollup.serving.shard.SealProtocol.Seal;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Keeps this replica's {@link OpenDay}s at the latest cutoff that the watermarks of all sites have
  * passed. Confined to the event loop, except for {@link #findDigest}.
@@ -35,7 +36,8 @@ final class OpenDayIndex {
 
   /** The result of one update. */
   private record State(CutoffGrid grid, long settledMs, SortedMap<Long, OpenDay> daysByStart) {
-    static final State EMPTY = new State(new CutoffGrid(0, 0), SavedRange.START_MS, Collections.emptySortedMap());
+    static final State EMPTY =
+        new State(new CutoffGrid(0, 0), SavedRange.START_MS, Collections.emptySortedMap());
   }
 
   private final NodeEnvironment environment;
@@ -53,44 +55,58 @@ final class OpenDayIndex {
 
   /** Starts an update, unless one is running, and calls {@code listener} after it. */
   void updateIndex(boolean isEnabled, Runnable listener) {
-    CutoffGrid grid = isEnabled ? CutoffGrid.fromSettings(environment.settings()) : State.EMPTY.grid;
+    CutoffGrid grid =
+        isEnabled ? CutoffGrid.fromSettings(environment.settings()) : State.EMPTY.grid;
     if (isUpdating || (!grid.isEnabled() && !state.grid.isEnabled() && areFilesCurrent)) {
       return;
     }
     isUpdating = true;
     var _ =
-        Futures.invokeSafely(() -> grid.isEnabled() ? computeState(grid) : CompletableFuture.completedFuture(State.EMPTY))
+        Futures.invokeSafely(
+                () ->
+                    grid.isEnabled()
+                        ? computeState(grid)
+                        : CompletableFuture.completedFuture(State.EMPTY))
             .thenCompose(
                 updated -> {
                   areFilesCurrent &= updated.daysByStart.equals(state.daysByStart);
                   state = updated;
                   listener.run();
-                  return areFilesCurrent ? CompletableFuture.completedFuture(true) : writeFiles(updated);
+                  return areFilesCurrent
+                      ? CompletableFuture.completedFuture(true)
+                      : writeFiles(updated);
                 })
             .whenComplete(
                 (_, failure) -> {
                   isUpdating = false;
                   areFilesCurrent |= failure == null;
                   if (failure != null) {
-                    LOGGER.debug("Indexing the open days failed: {}", Futures.unwrap(failure).toString());
+                    LOGGER.debug(
+                        "Indexing the open days failed: {}", Futures.unwrap(failure).toString());
                   }
                 });
   }
 
   OpenDays describeDays() {
-    return new OpenDays(state.settledMs, state.daysByStart.values().stream().map(OpenDay::describeDigests).toList());
+    return new OpenDays(
+        state.settledMs,
+        state.daysByStart.values().stream().map(OpenDay::describeDigests).toList());
   }
 
   /**
    * Returns the digest of the bodies of {@code advertiser} on a day that were saved before {@code
    * cutoffMs}, unless the snapshot's differ from the indexed ones. Thread-safe; it may read files.
    */
-  Optional<RowDigest> findDigest(StoreSnapshot snapshot, long dayStartMs, long advertiser, long cutoffMs) {
+  Optional<RowDigest> findDigest(
+      StoreSnapshot snapshot, long dayStartMs, long advertiser, long cutoffMs) {
     State current = state;
-OpenDay day = getDay(current.daysByStart, dayStartMs);
-// Merges ignore a cutoff that is no longer kept, so checking one would read many rows.
-return current.grid.isKept(cutoffMs, Math.max(cutoffMs, day.latestCutoffMs())) && hasLocalRows(snapshot, dayStartMs) && !snapshot.getRetention().isPurged(advertiser)
-? day.findDigest(snapshot.getSavedRows(), advertiser, cutoffMs) : Optional.empty();
+    OpenDay day = getDay(current.daysByStart, dayStartMs);
+    // Merges ignore a cutoff that is no longer kept, so checking one would read many rows.
+    return current.grid.isKept(cutoffMs, Math.max(cutoffMs, day.latestCutoffMs()))
+            && hasLocalRows(snapshot, dayStartMs)
+            && !snapshot.getRetention().isPurged(advertiser)
+        ? day.findDigest(snapshot.getSavedRows(), advertiser, cutoffMs)
+        : Optional.empty();
   }
 
   /** Returns the ranges that make up {@code seal}, unless this replica has other rows. */
@@ -98,7 +114,10 @@ return current.grid.isKept(cutoffMs, Math.max(cutoffMs, day.latestCutoffMs())) &
     return getDay(state.daysByStart, seal.dayStartMs()).findRanges(seal);
   }
 
-  /** Only its first, short step pins the unflushed rows. The second takes minutes after a purge or a split. */
+  /**
+   * Only its first, short step pins the unflushed rows. The second takes minutes after a purge or a
+   * split.
+   */
   private CompletableFuture<State> computeState(CutoffGrid grid) {
     State previous = state;
     StoreSnapshot snapshot = snapshotSupplier.get();
@@ -113,32 +132,49 @@ return current.grid.isKept(cutoffMs, Math.max(cutoffMs, day.latestCutoffMs())) &
                 loop.offload(
                     WorkerPool.TABLE_EXPORT,
                     () -> {
-                      Map<Long, OpenDay> known = previous.grid.equals(grid) ? previous.daysByStart : files.readDays(grid);
+                      Map<Long, OpenDay> known =
+                          previous.grid.equals(grid) ? previous.daysByStart : files.readDays(grid);
                       SortedMap<Long, OpenDay> days = new TreeMap<>();
-                      cutoffsByDay.forEach((day, cutoffMs) -> updateDay(flushed, grid, getDay(known, day), cutoffMs).ifPresent(updated -> days.put(day, updated)));
+                      cutoffsByDay.forEach(
+                          (day, cutoffMs) ->
+                              updateDay(flushed, grid, getDay(known, day), cutoffMs)
+                                  .ifPresent(updated -> days.put(day, updated)));
                       return new State(grid, settledMs, days);
                     }))
         .whenComplete((_, _) -> flushed.close());
   }
 
-  /** A day whose earlier bodies are not all flushed stays at its cutoff, which {@link SavedRange#START_MS} means. */
-  private static SortedMap<Long, Long> selectCutoffs(StoreSnapshot snapshot, CutoffGrid grid, long settledMs, long nowMs) {
+  /**
+   * A day whose earlier bodies are not all flushed stays at its cutoff, which {@link
+   * SavedRange#START_MS} means.
+   */
+  private static SortedMap<Long, Long> selectCutoffs(
+      StoreSnapshot snapshot, CutoffGrid grid, long settledMs, long nowMs) {
     SortedMap<Long, Long> cutoffsByDay = new TreeMap<>();
     for (long dayStartMs : snapshot.getSealedRows().listDays()) {
       if (!grid.isRetired(dayStartMs, nowMs)) {
         long cutoffMs = Math.min(settledMs, grid.getFinalCutoffMs(dayStartMs));
-        cutoffsByDay.put(dayStartMs, snapshot.getSavedRows().hasUnflushedBodies(null, dayStartMs, cutoffMs) ? SavedRange.START_MS : cutoffMs);
+        cutoffsByDay.put(
+            dayStartMs,
+            snapshot.getSavedRows().hasUnflushedBodies(null, dayStartMs, cutoffMs)
+                ? SavedRange.START_MS
+                : cutoffMs);
       }
     }
     return cutoffsByDay;
   }
 
-  /** Returns nothing for a day whose rows were all backfilled after it closed, because it is soon sealed. */
-  private static Optional<OpenDay> updateDay(StoreSnapshot snapshot, CutoffGrid grid, OpenDay known, long cutoffMs) {
+  /**
+   * Returns nothing for a day whose rows were all backfilled after it closed, because it is soon
+   * sealed.
+   */
+  private static Optional<OpenDay> updateDay(
+      StoreSnapshot snapshot, CutoffGrid grid, OpenDay known, long cutoffMs) {
     long dayStartMs = known.dayStartMs();
     SavedRows rows = snapshot.getSavedRows();
     try {
-      return hasLocalRows(snapshot, dayStartMs) && rows.findMinSavedAtMs(dayStartMs) < grid.getFinalCutoffMs(dayStartMs)
+      return hasLocalRows(snapshot, dayStartMs)
+              && rows.findMinSavedAtMs(dayStartMs) < grid.getFinalCutoffMs(dayStartMs)
           ? Optional.of(known.updateDigests(rows, grid, Math.max(cutoffMs, known.latestCutoffMs())))
           : Optional.empty();
     } catch (CorruptStoreException e) {
@@ -147,14 +183,18 @@ return current.grid.isKept(cutoffMs, Math.max(cutoffMs, day.latestCutoffMs())) &
     }
   }
 
-  /** Returns a cutoff before which no further body is expected. A wrong one only costs a rebuild. */
+  /**
+   * Returns a cutoff before which no further body is expected. A wrong one only costs a rebuild.
+   */
   private long findSettledMs(StoreSnapshot snapshot, CutoffGrid grid) {
     long watermarkMs =
         environment.topology().getReportedGroups().stream()
             .mapToLong(group -> snapshot.getWatermarksMs().getOrDefault(group.name(), 0L))
             .reduce(environment.clock().getWallTimeMs(), Math::min);
     return grid.roundToPeriod(
-        Math.max(0, watermarkMs) - MARGIN_INTERVAL_COUNT * environment.settings().getMillis(StoreSettings.FLUSH_INTERVAL));
+        Math.max(0, watermarkMs)
+            - MARGIN_INTERVAL_COUNT
+                * environment.settings().getMillis(StoreSettings.FLUSH_INTERVAL));
   }
 
   private CompletableFuture<Boolean> writeFiles(State written) {
@@ -174,6 +214,7 @@ return current.grid.isKept(cutoffMs, Math.max(cutoffMs, day.latestCutoffMs())) &
   }
 
   private static OpenDay getDay(Map<Long, OpenDay> daysByStart, long dayStartMs) {
-    return Objects.requireNonNullElseGet(daysByStart.get(dayStartMs), () -> OpenDay.createEmpty(dayStartMs));
+    return Objects.requireNonNullElseGet(
+        daysByStart.get(dayStartMs), () -> OpenDay.createEmpty(dayStartMs));
   }
 }

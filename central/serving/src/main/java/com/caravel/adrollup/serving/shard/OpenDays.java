@@ -1,11 +1,11 @@
 package com.caravel.adrollup.serving.shard;
 
 import com.caravel.adrollup.serving.shard.SealProtocol.Seal;
-import java.util.Optional;
+import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.SavedRange;
 import java.util.List;
-import com.caravel.adrollup.store.RowDigest;
-import java.util.stream.LongStream;
+import java.util.Optional;
+
 /**
  * What one replica knows of its open days' bodies, by their times of saving.
  *
@@ -24,21 +24,30 @@ public record OpenDays(long settledMs, List<Day> days) {
   }
 
   public long getLatestCutoffMs(CutoffGrid grid, long dayStartMs) {
-    return findDay(dayStartMs).map(Day::latestCutoffMs).orElse(Math.min(settledMs, grid.getFinalCutoffMs(dayStartMs)));
+    return findDay(dayStartMs)
+        .map(Day::latestCutoffMs)
+        .orElse(Math.min(settledMs, grid.getFinalCutoffMs(dayStartMs)));
   }
 
-  /** Returns the name of the replica's bodies in {@code saved}, unless it lacks one of the two cutoffs. */
+  /**
+   * Returns the name of the replica's bodies in {@code saved}, unless it lacks one of the two
+   * cutoffs.
+   */
   public Optional<Seal> findSeal(CutoffGrid grid, long dayStartMs, SavedRange saved) {
     long latestMs = grid.isEnabled() ? getLatestCutoffMs(grid, dayStartMs) : SavedRange.START_MS;
-if (!grid.isKept(saved.fromMs(), latestMs) || !grid.isKept(saved.toMs(), latestMs)) {
+    if (!grid.isKept(saved.fromMs(), latestMs) || !grid.isKept(saved.toMs(), latestMs)) {
       return Optional.empty();
     }
     RowDigest[] sum = {RowDigest.EMPTY};
-    findDay(dayStartMs).ifPresent(day -> day.digestsByEnd.forEachDigest((endMs, digest) -> {
-      if (endMs > saved.fromMs() && endMs <= saved.toMs()) {
-        sum[0] = sum[0].plus(digest);
-      }
-    }));
+    findDay(dayStartMs)
+        .ifPresent(
+            day ->
+                day.digestsByEnd.forEachDigest(
+                    (endMs, digest) -> {
+                      if (endMs > saved.fromMs() && endMs <= saved.toMs()) {
+                        sum[0] = sum[0].plus(digest);
+                      }
+                    }));
     return Optional.of(new Seal(dayStartMs, saved, sum[0]));
   }
 }

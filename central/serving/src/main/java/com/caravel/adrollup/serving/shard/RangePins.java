@@ -1,25 +1,26 @@
 package com.caravel.adrollup.serving.shard;
 
-import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.serving.shard.SealProtocol.Seal;
 import com.caravel.adrollup.store.SavedRows;
-import com.caravel.adrollup.store.ScanSource;
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
-import com.caravel.adrollup.transport.WorkerPool;
-import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.util.Map;
+import com.caravel.adrollup.store.ScanSource;
+import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.function.Function;
-import com.caravel.adrollup.serving.shard.SealProtocol.Seal;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Keeps the files of each range of an open day while other nodes read it. Compaction would otherwise
- * change the rows' offsets between two pages. Confined to the event loop.
+ * Keeps the files of each range of an open day while other nodes read it. Compaction would
+ * otherwise change the rows' offsets between two pages. Confined to the event loop.
  */
 final class RangePins {
   /** A reader that pauses for longer may have to start again. */
@@ -67,16 +68,19 @@ final class RangePins {
   }
 
   /**
-   * Applies {@code reader} to the bodies of {@code seal} on a worker, or fails with
-   * {@code seal_unavailable} if they are not those of {@code ranges}.
+   * Applies {@code reader} to the bodies of {@code seal} on a worker, or fails with {@code
+   * seal_unavailable} if they are not those of {@code ranges}.
    */
-  <T> CompletableFuture<T> readRows(Seal seal, List<OpenDay.Range> ranges, Function<ScanSource, T> reader) {
-    long checksum = ranges.stream().mapToLong(range -> range.endChecksum() - range.startChecksum()).sum();
+  <T> CompletableFuture<T> readRows(
+      Seal seal, List<OpenDay.Range> ranges, Function<ScanSource, T> reader) {
+    long checksum =
+        ranges.stream().mapToLong(range -> range.endChecksum() - range.startChecksum()).sum();
     Pin pin = pinsBySeal.computeIfAbsent(seal, this::createPin);
     pin.readerCount++;
     return environment
         .loop()
-        .offload(WorkerPool.TABLE_EXPORT,
+        .offload(
+            WorkerPool.TABLE_EXPORT,
             () -> {
               SavedRows rows = pin.snapshot.getSavedRows();
               if (rows.computeChecksum(seal.dayStartMs(), seal.saved().toMs())
@@ -89,8 +93,10 @@ final class RangePins {
         .whenComplete(
             (_, failure) -> {
               pin.readerCount--;
-              // After a failure, the next reader needs the files that a repair or a flush has added.
-              pin.lastReadMs = environment.clock().getMonotonicMs() - (failure == null ? 0 : IDLE_TIMEOUT_MS);
+              // After a failure, the next reader needs the files that a repair or a flush has
+              // added.
+              pin.lastReadMs =
+                  environment.clock().getMonotonicMs() - (failure == null ? 0 : IDLE_TIMEOUT_MS);
               releaseIdlePins();
             });
   }

@@ -126,7 +126,7 @@ public final class SealExporter {
       long startOffset =
           advertiser == request.cursor().advertiser() ? request.cursor().rowOffset() : 0;
       long scanOffset = 0;
-List<Scan> scans = 
+      List<Scan> scans =
           source.planScans(
               new ScanRequest(
                   advertiser,
@@ -135,11 +135,15 @@ List<Scan> scans =
                   dimensions,
                   ScanRequest.SINGLE_BUCKET,
                   /* rawOnly= */ true));
-int planHash = scans.stream().map(scan -> List.of(scan.getRowCount(), scan.getMinTimeMs(), scan.getMaxTimeMs())).toList().hashCode();
-if (startOffset > 0 && planHash != request.cursor().planHash()) {
-throw SealIndex.createUnavailableError(request.selection().seal());
-}
-for (Scan scan : scans) {
+      int planHash =
+          scans.stream()
+              .map(scan -> List.of(scan.getRowCount(), scan.getMinTimeMs(), scan.getMaxTimeMs()))
+              .toList()
+              .hashCode();
+      if (startOffset > 0 && planHash != request.cursor().planHash()) {
+        throw SealIndex.createUnavailableError(request.selection().seal());
+      }
+      for (Scan scan : scans) {
         int endRow =
             chunk.addRows(scan, Math.clamp(startOffset - scanOffset, 0, scan.getRowCount()));
         if (endRow < scan.getRowCount()) {

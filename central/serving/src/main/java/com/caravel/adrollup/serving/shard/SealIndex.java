@@ -60,20 +60,20 @@ public final class SealIndex {
   private final Supplier<StoreSnapshot> snapshotSupplier;
   private final Map<Seal, Entry> entriesBySeal = new HashMap<>();
   private final OpenDayIndex openDays;
-private final RangePins pins;
+  private final RangePins pins;
 
-/** Those of the ranges of open days that were asked for since the last update. */
-private final Map<Seal, Entry> rangeEntriesBySeal = new HashMap<>();
+  /** Those of the ranges of open days that were asked for since the last update. */
+  private final Map<Seal, Entry> rangeEntriesBySeal = new HashMap<>();
 
-private SealList sealList = new SealList(false, 0, null);
+  private SealList sealList = new SealList(false, 0, null);
   private boolean isUpdating;
   private boolean mayHaveObsoleteFiles = true;
 
   public SealIndex(NodeEnvironment environment, Supplier<StoreSnapshot> snapshotSupplier) {
     this.environment = environment;
     this.snapshotSupplier = snapshotSupplier;
-openDays = new OpenDayIndex(environment, snapshotSupplier);
-pins = new RangePins(environment, snapshotSupplier);
+    openDays = new OpenDayIndex(environment, snapshotSupplier);
+    pins = new RangePins(environment, snapshotSupplier);
     environment
         .rpc()
         .register(
@@ -96,7 +96,7 @@ pins = new RangePins(environment, snapshotSupplier);
    * Starts to index the replica's new seals, newest first, and forgets those that it has replaced.
    */
   public void updateIndex() {
-updateOpenDays(/* isEnabled= */ true);
+    updateOpenDays(/* isEnabled= */ true);
     if (isUpdating) {
       return;
     }
@@ -124,7 +124,7 @@ updateOpenDays(/* isEnabled= */ true);
 
   /** Forgets every seal, and deletes the files. */
   public void clearIndex() {
-updateOpenDays(/* isEnabled= */ false);
+    updateOpenDays(/* isEnabled= */ false);
     if (!isUpdating) {
       isUpdating = true;
       mayHaveObsoleteFiles |= !entriesBySeal.isEmpty();
@@ -157,11 +157,12 @@ updateOpenDays(/* isEnabled= */ false);
   }
 
   /** See {@link OpenDayIndex#findDigest}. */
-Optional<RowDigest> findOpenDigest(StoreSnapshot snapshot, long dayStartMs, long advertiser, long cutoffMs) {
-return openDays.findDigest(snapshot, dayStartMs, advertiser, cutoffMs);
-}
+  Optional<RowDigest> findOpenDigest(
+      StoreSnapshot snapshot, long dayStartMs, long advertiser, long cutoffMs) {
+    return openDays.findDigest(snapshot, dayStartMs, advertiser, cutoffMs);
+  }
 
-/** Returns the digests of all advertisers of {@code seal}, or throws {@code seal_unavailable}. */
+  /** Returns the digests of all advertisers of {@code seal}, or throws {@code seal_unavailable}. */
   DigestMap getAdvertisers(Seal seal) {
     return getEntry(seal).advertisers();
   }
@@ -180,9 +181,9 @@ return openDays.findDigest(snapshot, dayStartMs, advertiser, cutoffMs);
    * with {@code seal_unavailable} if the replica lacks the seal, or has purged that advertiser.
    */
   <T> CompletableFuture<T> readRows(Seal seal, Function<ScanSource, T> reader) {
-if (!seal.saved().isSealed()) {
-return Futures.invokeSafely(() -> pins.readRows(seal, getRanges(seal), reader));
-}
+    if (!seal.saved().isSealed()) {
+      return Futures.invokeSafely(() -> pins.readRows(seal, getRanges(seal), reader));
+    }
     return readSnapshot(
         StoreSnapshot.Reader.INTERACTIVE,
         snapshot -> {
@@ -223,28 +224,36 @@ return Futures.invokeSafely(() -> pins.readRows(seal, getRanges(seal), reader));
   }
 
   private void updateOpenDays(boolean isEnabled) {
-pins.releaseIdlePins();
-rangeEntriesBySeal.clear();
-openDays.updateIndex(isEnabled, () -> {
-if (sealList.answering()) {
-var _ = publishDays();
-}
-});
-}
+    pins.releaseIdlePins();
+    rangeEntriesBySeal.clear();
+    openDays.updateIndex(
+        isEnabled,
+        () -> {
+          if (sealList.answering()) {
+            var _ = publishDays();
+          }
+        });
+  }
 
-private Entry getEntry(Seal seal) {
-if (!seal.saved().isSealed()) {
-return rangeEntriesBySeal.computeIfAbsent(seal, _ -> createEntry(seal, DigestMap.sumMaps(getRanges(seal).stream().map(OpenDay.Range::advertisers).toList())));
-}
-return Optional.ofNullable(entriesBySeal.get(seal))
-.orElseThrow(() -> createUnavailableError(seal));
-}
+  private Entry getEntry(Seal seal) {
+    if (!seal.saved().isSealed()) {
+      return rangeEntriesBySeal.computeIfAbsent(
+          seal,
+          _ ->
+              createEntry(
+                  seal,
+                  DigestMap.sumMaps(
+                      getRanges(seal).stream().map(OpenDay.Range::advertisers).toList())));
+    }
+    return Optional.ofNullable(entriesBySeal.get(seal))
+        .orElseThrow(() -> createUnavailableError(seal));
+  }
 
-private List<OpenDay.Range> getRanges(Seal seal) {
-return openDays.findRanges(seal).orElseThrow(() -> createUnavailableError(seal));
-}
+  private List<OpenDay.Range> getRanges(Seal seal) {
+    return openDays.findRanges(seal).orElseThrow(() -> createUnavailableError(seal));
+  }
 
-static ServiceException createUnavailableError(Seal seal) {
+  static ServiceException createUnavailableError(Seal seal) {
     return ServiceException.unavailable(
         "seal_unavailable", "The replica cannot read " + seal, 1_000);
   }
@@ -269,7 +278,9 @@ static ServiceException createUnavailableError(Seal seal) {
   }
 
   private Optional<ReplicaDays> readDays(Predicate<Seal> isListed) {
-    ReplicaDays days = new ReplicaDays(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), openDays.describeDays());
+    ReplicaDays days =
+        new ReplicaDays(
+            new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), openDays.describeDays());
     try (StoreSnapshot snapshot = snapshotSupplier.get()) {
       for (long dayStartMs : snapshot.getSealedRows().listDays().reversed()) {
         Optional<Seal> seal = findSeal(snapshot, dayStartMs);

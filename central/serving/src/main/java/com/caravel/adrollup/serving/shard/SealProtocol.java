@@ -52,18 +52,25 @@ public final class SealProtocol {
    * @param seals those whose digests by advertiser it knows
    * @param pendingDays those that are not sealed, not indexed yet, or damaged
    */
-  public record ReplicaDays(List<Seal> seals, List<Long> pendingDays, List<Long> archivedDays, OpenDays openDays) {}
+  public record ReplicaDays(
+      List<Seal> seals, List<Long> pendingDays, List<Long> archivedDays, OpenDays openDays) {}
 
   /** A seal's digests by bucket, and those of its largest advertisers. */
   public record SealSummary(DigestMap buckets, DigestMap largeAdvertisers) {
-/** Returns the summary of disjoint seals. It lists only the advertisers that all of them list. */
-public static SealSummary sumSummaries(List<SealSummary> summaries) {
-return new SealSummary(
-DigestMap.sumMaps(summaries.stream().map(SealSummary::buckets).toList()),
-DigestMap.sumMaps(summaries.stream().map(SealSummary::largeAdvertisers).toList())
-.filterKeys(id -> summaries.stream().allMatch(summary -> summary.largeAdvertisers.getDigest(id).rowCount() > 0)));
-}
-}
+    /**
+     * Returns the summary of disjoint seals. It lists only the advertisers that all of them list.
+     */
+    public static SealSummary sumSummaries(List<SealSummary> summaries) {
+      return new SealSummary(
+          DigestMap.sumMaps(summaries.stream().map(SealSummary::buckets).toList()),
+          DigestMap.sumMaps(summaries.stream().map(SealSummary::largeAdvertisers).toList())
+              .filterKeys(
+                  id ->
+                      summaries.stream()
+                          .allMatch(
+                              summary -> summary.largeAdvertisers.getDigest(id).rowCount() > 0)));
+    }
+  }
 
   /** The events of a seal that belong in one table. */
   public record Selection(Seal seal, TableSlot slot, List<Long> excludedAdvertisers) {
@@ -75,10 +82,11 @@ DigestMap.sumMaps(summaries.stream().map(SealSummary::largeAdvertisers).toList()
   /**
    * A position in one replica's seal: after {@code rowOffset} of the rows of {@code advertiser}.
    *
- * @param planHash identifies the order of that advertiser's rows, which compaction changes in an open day
- */
-public record Cursor(long advertiser, long rowOffset, int planHash) {
-public static final Cursor START = new Cursor(0, 0, 0);
+   * @param planHash identifies the order of that advertiser's rows, which compaction changes in an
+   *     open day
+   */
+  public record Cursor(long advertiser, long rowOffset, int planHash) {
+    public static final Cursor START = new Cursor(0, 0, 0);
   }
 
   public record ExportRequest(Selection selection, Cursor cursor, boolean fingerprintsOnly) {}

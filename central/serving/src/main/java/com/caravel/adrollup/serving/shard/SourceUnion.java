@@ -1,21 +1,22 @@
 package com.caravel.adrollup.serving.shard;
 
+import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.ScanSource;
 import java.util.ArrayList;
-import com.caravel.adrollup.store.Scan;
 import java.util.List;
-import com.caravel.adrollup.store.ScanRequest;
-  /** The rows of sources that share no event. */
-  public record SourceUnion(List<ScanSource> sources) implements ScanSource {
-    @Override
-    public boolean hasArchivedRows(long fromMs, long toMs) {
-      return sources.stream().anyMatch(source -> source.hasArchivedRows(fromMs, toMs));
-    }
 
-    @Override
-    public List<Scan> planScans(ScanRequest request) {
-      List<Scan> scans = new ArrayList<>();
-      sources.forEach(source -> scans.addAll(source.planScans(request)));
-      return scans;
-    }
+/** The rows of sources that share no event. */
+public record SourceUnion(List<ScanSource> sources) implements ScanSource {
+  @Override
+  public boolean hasArchivedRows(long fromMs, long toMs) {
+    return sources.stream().anyMatch(source -> source.hasArchivedRows(fromMs, toMs));
   }
+
+  @Override
+  public List<Scan> planScans(ScanRequest request) {
+    List<Scan> scans = new ArrayList<>();
+    sources.forEach(source -> scans.addAll(source.planScans(request)));
+    return scans;
+  }
+}

@@ -1,11 +1,11 @@
 package com.caravel.adrollup.serving.shard;
 
-import com.caravel.adrollup.store.SavedRows;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.report.RangeSource;
 import com.caravel.adrollup.query.session.DayStripe;
 import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.store.RowDigest;
+import com.caravel.adrollup.store.SavedRows;
 import com.caravel.adrollup.store.ScanSource;
 import com.caravel.adrollup.store.StoreSnapshot;
 import java.util.ArrayList;
@@ -46,36 +46,46 @@ public record UncoveredRows(
       TimeRange range,
       List<TableSpan> spans,
       DayStripe stripe) {
-SortedMap<Long, RowDigest> digestsByDay = new TreeMap<>();
-List<Long> unconfirmedDays = new ArrayList<>();
-List<Long> changedDays = new ArrayList<>();
-List<TimeRange> unsealedRanges = new ArrayList<>();
-List<ScanSource> signedRows = new ArrayList<>();
-List<ScanSource> addedRows = new ArrayList<>();
-for (TableSpan span : spans) {
-TimeRange times = span.clipRange(range);
-if (stripe.listRanges(times.fromMs(), times.toMs()).isEmpty()) {
-continue;
-}
-long day = span.dayStartMs();
-(span.hasCutoff() ? index.findOpenDigest(snapshot, day, advertiser, span.cutoffMs()) : index.findDigest(snapshot, day, advertiser))
-.ifPresentOrElse(digest -> digestsByDay.put(day, digest), () -> unconfirmedDays.add(day));
-if (span.hasCutoff()) {
-SavedRows rows = snapshot.getSavedRows();
-addedRows.add(new RangeSource(rows.selectLaterWinners(span.cutoffMs()), List.of(times)));
-if (rows.mayHaveSupersededBodies(advertiser, day)) {
-changedDays.add(day);
-signedRows.add(new RangeSource(rows.selectSupersededBodies(span.cutoffMs()), List.of(times)));
-}
-} else if (snapshot.getSealedRows().mayHaveUnsealedRows(day, day + TableKey.DAY_MS)) {
-changedDays.add(day);
-unsealedRanges.add(times);
-}
-}
-if (!unsealedRanges.isEmpty()) {
-signedRows.add(new RangeSource(snapshot.getSealedRows().selectUnsealedRows(), RangeSource.joinRanges(unsealedRanges.stream())));
-}
-return new UncoveredRows(DigestMap.of(digestsByDay), unconfirmedDays, changedDays,
-signedRows.isEmpty() ? null : new SourceUnion(signedRows), addedRows.isEmpty() ? null : new SourceUnion(addedRows));
-}
+    SortedMap<Long, RowDigest> digestsByDay = new TreeMap<>();
+    List<Long> unconfirmedDays = new ArrayList<>();
+    List<Long> changedDays = new ArrayList<>();
+    List<TimeRange> unsealedRanges = new ArrayList<>();
+    List<ScanSource> signedRows = new ArrayList<>();
+    List<ScanSource> addedRows = new ArrayList<>();
+    for (TableSpan span : spans) {
+      TimeRange times = span.clipRange(range);
+      if (stripe.listRanges(times.fromMs(), times.toMs()).isEmpty()) {
+        continue;
+      }
+      long day = span.dayStartMs();
+      (span.hasCutoff()
+              ? index.findOpenDigest(snapshot, day, advertiser, span.cutoffMs())
+              : index.findDigest(snapshot, day, advertiser))
+          .ifPresentOrElse(digest -> digestsByDay.put(day, digest), () -> unconfirmedDays.add(day));
+      if (span.hasCutoff()) {
+        SavedRows rows = snapshot.getSavedRows();
+        addedRows.add(new RangeSource(rows.selectLaterWinners(span.cutoffMs()), List.of(times)));
+        if (rows.mayHaveSupersededBodies(advertiser, day)) {
+          changedDays.add(day);
+          signedRows.add(
+              new RangeSource(rows.selectSupersededBodies(span.cutoffMs()), List.of(times)));
+        }
+      } else if (snapshot.getSealedRows().mayHaveUnsealedRows(day, day + TableKey.DAY_MS)) {
+        changedDays.add(day);
+        unsealedRanges.add(times);
+      }
+    }
+    if (!unsealedRanges.isEmpty()) {
+      signedRows.add(
+          new RangeSource(
+              snapshot.getSealedRows().selectUnsealedRows(),
+              RangeSource.joinRanges(unsealedRanges.stream())));
+    }
+    return new UncoveredRows(
+        DigestMap.of(digestsByDay),
+        unconfirmedDays,
+        changedDays,
+        signedRows.isEmpty() ? null : new SourceUnion(signedRows),
+        addedRows.isEmpty() ? null : new SourceUnion(addedRows));
+  }
 }

@@ -1,16 +1,17 @@
 package com.caravel.adrollup.store.compaction;
 
-import java.util.List;
-import java.util.LongSummaryStatistics;
-import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.segment.Segment;
+import com.caravel.adrollup.store.version.Partition;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.Collectors;
+
 /**
- * Keeps partitions apart at the recent cutoffs of saving. A report that reads serving tables up to a
- * cutoff then skips the earlier partitions, and reads the later ones through their cubes. Any merge
- * would still be correct; see {@link SavedRows}.
+ * Keeps partitions apart at the recent cutoffs of saving. A report that reads serving tables up to
+ * a cutoff then skips the earlier partitions, and reads the later ones through their cubes. Any
+ * merge would still be correct; see {@link SavedRows}.
  *
  * @param periodMs the distance between cutoffs, or 0 if there are none
  * @param watermarkMs the earliest of the sites' watermarks, behind which the cutoffs in use stay
@@ -28,7 +29,10 @@ public record CutoffGroups(long periodMs, long nowMs, long watermarkMs, int minR
   public Collection<List<Partition>> dividePartitions(List<Partition> partitions) {
     return periodMs == 0
         ? List.of(partitions)
-        : partitions.stream().collect(Collectors.groupingBy(this::createKey, LinkedHashMap::new, Collectors.toList())).values();
+        : partitions.stream()
+            .collect(
+                Collectors.groupingBy(this::createKey, LinkedHashMap::new, Collectors.toList()))
+            .values();
   }
 
   private Key createKey(Partition partition) {

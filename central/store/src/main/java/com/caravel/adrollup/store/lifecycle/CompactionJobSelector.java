@@ -1,13 +1,13 @@
 package com.caravel.adrollup.store.lifecycle;
 
-import com.caravel.adrollup.store.StoreSettings;
-import com.caravel.adrollup.store.compaction.CutoffGroups;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.store.compaction.CompactionJob;
 import com.caravel.adrollup.store.compaction.CompactionPolicy;
+import com.caravel.adrollup.store.compaction.CutoffGroups;
 import com.caravel.adrollup.store.compaction.DayAge;
 import com.caravel.adrollup.store.compaction.RetentionPolicy;
 import com.caravel.adrollup.store.version.Partition;
@@ -28,9 +28,9 @@ final class CompactionJobSelector {
   private static final int CLOSING_INTERVAL_COUNT = 3;
 
   /** Cutoffs keep partitions apart from this share of the largest segment on, as a divisor. */
-private static final int DIVIDED_PARTITION_DIVISOR = 64;
+  private static final int DIVIDED_PARTITION_DIVISOR = 64;
 
-private final StoreState state;
+  private final StoreState state;
 
   CompactionJobSelector(StoreState state) {
     this.state = state;
@@ -106,7 +106,8 @@ private final StoreState state;
         day,
         partitions -> {
           if (!idle) {
-            return selectBusyJob(partitions, isCubeDue).or(() -> policy.selectDayBuild(partitions, age));
+            return selectBusyJob(partitions, isCubeDue)
+                .or(() -> policy.selectDayBuild(partitions, age));
           }
           Optional<CompactionJob> rewrite =
               isWholeDay(partitions) ? policy.selectRewrite(day, age) : Optional.empty();
@@ -127,19 +128,22 @@ private final StoreState state;
   }
 
   /** An idle day is not divided, because its last cutoff soon follows all of its rows. */
-private Optional<CompactionJob> selectBusyJob(List<Partition> partitions, Predicate<Partition> isCubeDue) {
-NodeEnvironment environment = state.getDirectory().environment();
-CompactionPolicy policy = state.getLimits().compactionPolicy();
-long nowMs = environment.clock().getWallTimeMs();
-return new CutoffGroups(
-environment.settings().getMillis(StoreSettings.CUTOFF_PERIOD),
-nowMs,
-state.getView().progress().watermarksMs().values().stream().reduce(nowMs, Math::min),
-policy.maxSegmentRows() / DIVIDED_PARTITION_DIVISOR)
-.dividePartitions(partitions).stream().flatMap(group -> policy.selectBusyJob(group, isCubeDue).stream()).findFirst();
-}
+  private Optional<CompactionJob> selectBusyJob(
+      List<Partition> partitions, Predicate<Partition> isCubeDue) {
+    NodeEnvironment environment = state.getDirectory().environment();
+    CompactionPolicy policy = state.getLimits().compactionPolicy();
+    long nowMs = environment.clock().getWallTimeMs();
+    return new CutoffGroups(
+            environment.settings().getMillis(StoreSettings.CUTOFF_PERIOD),
+            nowMs,
+            state.getView().progress().watermarksMs().values().stream().reduce(nowMs, Math::min),
+            policy.maxSegmentRows() / DIVIDED_PARTITION_DIVISOR)
+        .dividePartitions(partitions).stream()
+            .flatMap(group -> policy.selectBusyJob(group, isCubeDue).stream())
+            .findFirst();
+  }
 
-private static Optional<CompactionJob> selectInGenerations(
+  private static Optional<CompactionJob> selectInGenerations(
       List<Partition> partitions, Function<List<Partition>, Optional<CompactionJob>> selection) {
     return partitions.stream().anyMatch(Partition::hasExpired)
         ? Optional.empty()

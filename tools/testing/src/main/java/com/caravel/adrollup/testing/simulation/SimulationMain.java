@@ -1,7 +1,7 @@
 package com.caravel.adrollup.testing.simulation;
 
-import com.caravel.adrollup.testing.simulation.topology.OpenDayRun;
 import com.caravel.adrollup.testing.simulation.SimulationRun.Result;
+import com.caravel.adrollup.testing.simulation.topology.OpenDayRun;
 import com.caravel.adrollup.testing.simulation.topology.ServingRun;
 import com.caravel.adrollup.testing.simulation.topology.SiteLossRun;
 import com.caravel.adrollup.testing.simulation.topology.TierRun;
@@ -70,10 +70,13 @@ public final class SimulationMain implements Callable<Integer> {
           "Turns serving tables on, and seals days, splits shards, purges and expires rows. Overrides --sealing.")
   boolean usesServingTables;
 
-  @Option(names = "--open-days", description = "Builds serving tables of open days under steady traffic, and splits shards, purges and expires rows. Overrides --serving.")
-boolean servesOpenDays;
+  @Option(
+      names = "--open-days",
+      description =
+          "Builds serving tables of open days under steady traffic, and splits shards, purges and expires rows. Overrides --serving.")
+  boolean servesOpenDays;
 
-private final AtomicLong startedCount = new AtomicLong();
+  private final AtomicLong startedCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
   private long passedCount;
   private Result total = Result.ZERO;
@@ -124,8 +127,8 @@ private final AtomicLong startedCount = new AtomicLong();
     } else if (damagesFiles) {
       return DamageRun.runSeed(seed);
     } else if (servesOpenDays) {
-return OpenDayRun.runSeed(seed);
-} else if (usesServingTables) {
+      return OpenDayRun.runSeed(seed);
+    } else if (usesServingTables) {
       return ServingRun.runSeed(seed);
     } else if (sealsDays) {
       return SealRun.runSeed(seed);

@@ -1,25 +1,26 @@
 package com.caravel.adrollup.testing.simulation.topology;
 
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.settings.CommonSettings;
-import com.caravel.adrollup.model.topology.SiteGroup;
-import com.caravel.adrollup.store.StoreSettings;
-import com.caravel.adrollup.model.query.DimensionKey;
+import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeRole;
-import com.caravel.adrollup.testing.simulation.check.InvariantViolation;
-import java.time.Duration;
-import com.caravel.adrollup.testing.simulation.RunConfiguration;
-import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
-import java.util.List;
-import com.caravel.adrollup.testing.simulation.SimulationRun;
-import com.caravel.adrollup.model.event.Dimension;
-import java.util.ArrayList;
-import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
-import java.util.random.RandomGenerator;
+import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.serving.placement.ServingSettings;
 import com.caravel.adrollup.simulation.Simulation;
-import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.store.StoreSettings;
+import com.caravel.adrollup.testing.simulation.RunConfiguration;
+import com.caravel.adrollup.testing.simulation.SimulationRun;
+import com.caravel.adrollup.testing.simulation.check.InvariantViolation;
+import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
+import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
 /**
  * A simulation run in which open days get serving tables under steady traffic, among random faults,
  * splits, purges and expiry. With every third seed, the oldest day closes and is sealed meanwhile.
@@ -44,12 +45,15 @@ public final class OpenDayRun {
     changes = new TopologyRun(run);
   }
 
-  /** Runs seed until the cluster has converged, and every node answers the present day from tables. */
+  /**
+   * Runs seed until the cluster has converged, and every node answers the present day from tables.
+   */
   public static SimulationRun.Result runSeed(long seed) {
     RunConfiguration configuration = TopologyRun.drawConfiguration(seed);
     Topology topology = configuration.topology();
     Settings settings =
-        topology.settings()
+        topology
+            .settings()
             .with(StoreSettings.FLUSH_INTERVAL.key(), seed % 3 == 0 ? "60ms" : "250ms")
             .with(StoreSettings.CUTOFF_PERIOD.key(), seed % 2 == 0 ? "500ms" : "2s")
             .with(CommonSettings.MAX_LATENESS.key(), seed % 3 == 0 ? "86406s" : "48h")
@@ -59,7 +63,10 @@ public final class OpenDayRun {
     SimulationRun run =
         new SimulationRun(
             seed,
-            Simulation.createTopology(topology.groups().stream().map(SiteGroup::site).toList(), topology.shards().size(), settings));
+            Simulation.createTopology(
+                topology.groups().stream().map(SiteGroup::site).toList(),
+                topology.shards().size(),
+                settings));
     return run.runScenario(seed, () -> new OpenDayRun(run).runPhases(configuration));
   }
 
@@ -81,7 +88,8 @@ public final class OpenDayRun {
   /** All writes are acknowledged and visible, so these answers are checked exactly. */
   private void waitForTableAnswers() {
     ReportQuery query =
-        ReportQuery.builder(Simulation.START_TIME_MS, Simulation.START_TIME_MS + Duration.ofDays(1).toMillis())
+        ReportQuery.builder(
+                Simulation.START_TIME_MS, Simulation.START_TIME_MS + Duration.ofDays(1).toMillis())
             .advertiser(KEPT_ADVERTISER)
             .groupBy(List.of(new DimensionKey(Dimension.PLACEMENT)))
             .build();
@@ -90,14 +98,22 @@ public final class OpenDayRun {
       if (step == MAX_BUILD_STEPS) {
         throw new InvariantViolation(
             InvariantViolation.Invariant.CONVERGENCE,
-            "The nodes %s do not read tables of the present day".formatted(pendingNodes.stream().map(SimulatedNode::getName).toList()));
+            "The nodes %s do not read tables of the present day"
+                .formatted(pendingNodes.stream().map(SimulatedNode::getName).toList()));
       }
       cluster.startNodes();
       cluster.getSimulation().runFor(STEP_MS);
       pendingNodes.retainAll(cluster.getNodes(NodeRole.CENTRAL));
       pendingNodes.removeIf(
-          node -> cluster.getSimulation().await(
-                  run.getQueryClient().sendQuery(node, query).handle((report, failure) -> failure == null && report.stats().servingRowsScanned() > 0)));
+          node ->
+              cluster
+                  .getSimulation()
+                  .await(
+                      run.getQueryClient()
+                          .sendQuery(node, query)
+                          .handle(
+                              (report, failure) ->
+                                  failure == null && report.stats().servingRowsScanned() > 0)));
     }
   }
 }
