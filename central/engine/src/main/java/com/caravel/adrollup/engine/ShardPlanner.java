@@ -14,7 +14,6 @@ import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.QueryLimits;
 import com.caravel.adrollup.model.query.ReportQuery;
-import com.caravel.adrollup.model.query.ShiftedRange;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.store.RowCondition;
 import com.caravel.adrollup.store.Scan;
@@ -147,10 +146,7 @@ final class ShardPlanner {
   private static List<Scan> planScans(
       Request request, TimeRange taskRange, BucketCache buckets, ScanSource snapshot) {
     ReportQuery query = request.query();
-    List<TimeRange> ranges =
-        query.shift() == null
-            ? List.of(taskRange)
-            : new ShiftedRange(query).listMatchedRanges(taskRange);
+    List<TimeRange> ranges = query.listSelectedRanges(taskRange);
 
     List<Scan> scans = new ArrayList<>();
     for (Long advertiser : listAdvertisers(query)) {

@@ -40,13 +40,16 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class ReportPropertyTest {
   private static final int EVENT_COUNT = 4_000;
-  private static final int QUERY_COUNT = 30;
+  private static final int QUERY_COUNT = 45;
   private static final Map<Long, String> CURRENCIES = Map.of(1L, "USD", 2L, "JPY", 3L, "USD");
   private static final List<String> SUMS = List.of("events", "cost_micros", "revenue_micros");
   private static final List<String> FILTERS =
       List.of(
           "{'dimension': 'type', 'op': 'not_in', 'values': ['click']}",
           "{'any': [{'dimension': 'type', 'op': 'starts_with', 'values': ['c']}, {'dimension': 'campaign', 'op': 'in', 'values': [1]}]}",
+          "{'dimension': 'hour_of_day', 'op': 'between', 'values': [1, 9]}",
+          "{'any': [{'dimension': 'day_of_week', 'op': 'in', 'values': [6, 7]}, {'not': {'dimension': 'hour_of_day', 'op': 'between', 'values': [2, 22]}}]}",
+          "{'any': [{'dimension': 'campaign', 'op': 'between', 'values': [1, 2]}, {'dimension': 'publisher', 'op': 'ends_with', 'values': ['7', '00']}]}",
           "{'dimension': 'currency', 'op': 'in', 'values': ['usd'], 'ignore_case': true}",
           "{'dimension': 'currency', 'op': 'not_in', 'values': ['JPY', '']}",
           "{'dimension': 'device', 'op': 'in', 'values': ['TÉLÉ'], 'ignore_case': true}",
@@ -193,7 +196,19 @@ class ReportPropertyTest {
             .collect(Collectors.toCollection(ArrayList::new));
     if (random.nextInt(4) != 0) {
       keys.add(
-          selectElement(List.of("hour", "hour", "day", "day", "week", "month", "quarter"), random));
+          selectElement(
+              List.of(
+                  "minute",
+                  "quarter_hour",
+                  "hour",
+                  "hour",
+                  "day",
+                  "day",
+                  "week",
+                  "month",
+                  "quarter",
+                  "year"),
+              random));
     }
     if (random.nextBoolean()) {
       keys.add("publisher");

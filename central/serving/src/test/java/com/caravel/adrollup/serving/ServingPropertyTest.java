@@ -139,6 +139,17 @@ class ServingPropertyTest {
       case 1, 2, 3 -> request.put("limit", 1 + random.nextInt(10));
       default -> {}
     }
+    if (random.nextInt(5) == 0) {
+      ObjectNode filter = request.withArrayProperty("filters").addObject().put("op", "between");
+      if (random.nextBoolean()) {
+        filter.put("dimension", "hour_of_day").putArray("values").add(random.nextInt(9)).add(17);
+      } else {
+        filter.put("dimension", "creative").putArray("values").add(1).add(Long.MAX_VALUE / 2);
+      }
+    }
+    if (request.path("group_by").size() > 1 && random.nextInt(5) == 0) {
+      request.putArray("subtotals").addArray().add(request.path("group_by").get(0));
+    }
     return switch (random.nextInt(8)) {
       case 0 -> request.put("totals", true);
       case 1 -> request.put("row_count", true);

@@ -142,7 +142,7 @@ final class TestEvents {
           any.operands().stream().anyMatch(operand -> matchesFilter(operand, event));
       case Filter.Not not -> !matchesFilter(not.operand(), event);
       case Filter.TypeIn types -> types.types().contains(event.type());
-      case Filter.IdIn ids -> ids.matchesId((Long) event.getValue(ids.dimension()));
+      case Filter.IdLeaf ids -> ids.matchesId((Long) event.getValue(ids.dimension()));
       case Filter.TextLeaf text -> text.matchesText((String) event.getValue(text.dimension()));
     };
   }

@@ -6,7 +6,11 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.PrintWriter;
 import java.net.http.HttpHeaders;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Prints a report and its completeness for a person. */
@@ -32,6 +36,19 @@ public final class ReportPrinter {
 
   public static void printReport(JsonNode report, PrintWriter output) {
     printRows(report.path("rows").valueStream(), output);
+    for (String name : List.of("others", "subtotals")) {
+      Map<List<String>, List<JsonNode>> rowsByColumns = new LinkedHashMap<>();
+      for (JsonNode row : report.path(name)) {
+        rowsByColumns
+            .computeIfAbsent(
+                row.propertyStream().map(Map.Entry::getKey).toList(), _ -> new ArrayList<>())
+            .add(row);
+      }
+      for (List<JsonNode> rows : rowsByColumns.values()) {
+        output.printf("%n%s:%n", name);
+        printRows(rows.stream(), output);
+      }
+    }
     printSummary(report, output);
     output.printf(
         "%nrows: %d%s%s, in %s ms%n",

@@ -21,6 +21,9 @@ public final class ReportRequestOptions {
       Pattern.compile("(\\w+) *(>=|<=|!=|=|>|<) *(-?\\d+(?:\\.\\d+)?)");
   private static final Pattern SORT_KEY = Pattern.compile("(\\w+)(?::(asc|desc))?");
 
+  private static final Pattern DEFINITION =
+      Pattern.compile(" *(\\w+) *= *(?:distinct\\((\\w+)\\)|(.+))");
+  private static final Pattern PARTITION_LIMIT = Pattern.compile("([\\w,]*):(\\d{1,9})");
   private static final Pattern COMPARISON = Pattern.compile("previous_period|([^,]+),([^,]+)");
 
   @Mixin private SelectionOptions selection = new SelectionOptions();
@@ -29,14 +32,16 @@ public final class ReportRequestOptions {
       names = "--group-by",
       split = ",",
       paramLabel = "KEY",
-      description = "Dimensions; hour, day, week, month or quarter; day_of_week; hour_of_day.")
+      description =
+          "Dimensions; minute, quarter_hour, hour, day, week, month, quarter or year; day_of_week; hour_of_day.")
   private List<String> groupBy = new ArrayList<>();
 
   @Option(
       names = "--metrics",
       split = ",",
       paramLabel = "METRIC",
-      description = "Default: the three counts, cost_micros and revenue_micros.")
+      description =
+          "Names, formulas such as margin=revenue_micros-cost_micros, or counts such as sites=distinct(publisher). Default: the three counts, cost_micros and revenue_micros.")
   private List<String> metrics = new ArrayList<>();
 
   @Option(
@@ -54,6 +59,21 @@ public final class ReportRequestOptions {
 
   @Option(names = "--limit", paramLabel = "N", description = "Maximum number of rows.")
   private @Nullable Integer limit;
+
+  @Option(
+      names = "--subtotals",
+      paramLabel = "KEYS",
+      description = "Add the groups of some keys, such as campaign,day. Repeatable.")
+  private List<String> subtotals = new ArrayList<>();
+
+  @Option(
+      names = "--limit-per",
+      paramLabel = "KEYS:N",
+      description = "Keep the first N rows for each value of some keys, such as campaign:3.")
+  private @Nullable String partitionLimit;
+
+  @Option(names = "--others", description = "Add up the groups that --limit-per leaves out.")
+  private boolean includesOthers;
 
   @Option(names = "--offset", paramLabel = "N", description = "Number of rows to skip.")
   private @Nullable Integer offset;
@@ -83,7 +103,14 @@ public final class ReportRequestOptions {
   public ObjectNode createRequest() throws IOException {
     ObjectNode request = selection.createRequest();
     setField(request, "group_by", groupBy);
-    setField(request, "metrics", metrics);
+    setField(request, "metrics", metrics.stream().map(this::parseMetric).toList());
+    setField(
+        request, "subtotals", subtotals.stream().map(ReportRequestOptions::splitKeys).toList());
+    setField(
+        request, "limit_per", partitionLimit == null ? null : parsePartitionLimit(partitionLimit));
+    if (includesOthers) {
+      request.withObjectProperty("limit_per").put("others", true);
+    }
     setField(request, "having", conditions.stream().map(this::parseCondition).toList());
     setField(request, "order_by", sortKeys.stream().map(this::parseSortKey).toList());
     setField(request, "limit", limit);
@@ -95,6 +122,26 @@ public final class ReportRequestOptions {
     setField(request, "names", names);
     setField(request, "week_start", weekStart);
     return request;
+  }
+
+  private Object parseMetric(String text) {
+    if (!text.contains("=")) {
+      return text;
+    }
+    Matcher match =
+        selection.matchOption("--metrics", text, DEFINITION, "sites=distinct(publisher)");
+    return match.group(2) == null
+        ? Map.of("name", match.group(1), "formula", match.group(3))
+        : Map.of("name", match.group(1), "distinct", match.group(2));
+  }
+
+  private Map<String, Object> parsePartitionLimit(String text) {
+    Matcher match = selection.matchOption("--limit-per", text, PARTITION_LIMIT, "campaign:3");
+    return Map.of("keys", splitKeys(match.group(1)), "limit", Integer.parseInt(match.group(2)));
+  }
+
+  private static List<String> splitKeys(String text) {
+    return text.isEmpty() ? List.of() : List.of(text.split(",", -1));
   }
 
   private Object parseComparison(String text) {

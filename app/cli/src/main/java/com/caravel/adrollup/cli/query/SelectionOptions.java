@@ -28,7 +28,9 @@ import picocli.CommandLine.Spec;
  * are added to its filters.
  */
 public final class SelectionOptions {
-  private static final Pattern FILTER = Pattern.compile("(\\w+)(=|!=|\\^=|~=)(.*)", Pattern.DOTALL);
+  private static final Pattern FILTER =
+      Pattern.compile("(\\w+)(=|!=|\\^=|\\$=|~=|:)(.*)", Pattern.DOTALL);
+  private static final Pattern BOUNDS = Pattern.compile("(\\d+)\\.\\.(\\d+)");
   private static final FieldModifier STRIP_UNQUOTED =
       new FieldModifier() {
         @Override
@@ -72,7 +74,7 @@ public final class SelectionOptions {
       names = "--filter",
       paramLabel = "FILTER",
       description =
-          "DIMENSION=A,B (in), !=A,B (not in), ^=TEXT (starts with) or ~=TEXT (contains). A and B are quoted as in CSV. Repeatable.")
+          "DIMENSION=A,B (in), !=A,B (not in), ^=TEXT (starts with), $=TEXT (ends with), ~=TEXT (contains) or :9..17 (between). A and B are quoted as in CSV. Repeatable.")
   private List<String> filters = new ArrayList<>();
 
   @Option(names = "--ignore-case", description = "Match the strings of --filter in any case.")
@@ -148,7 +150,7 @@ public final class SelectionOptions {
   private Map<String, Object> parseFilter(String text) {
     Matcher match = matchOption("--filter", text, FILTER, "country=US,DE");
     // An unset shell variable must not select every event.
-    if (match.group(3).isEmpty() && List.of("^=", "~=").contains(match.group(2))) {
+    if (match.group(3).isEmpty() && List.of("^=", "$=", "~=").contains(match.group(2))) {
       throw new ParameterException(
           command.commandLine(),
           "Invalid --filter '%s': empty text matches every event".formatted(text));
@@ -157,6 +159,18 @@ public final class SelectionOptions {
       case "^=" ->
           Map.of(
               "dimension", match.group(1), "op", "starts_with", "values", List.of(match.group(3)));
+      case "$=" ->
+          Map.of("dimension", match.group(1), "op", "ends_with", "values", List.of(match.group(3)));
+      case ":" -> {
+        Matcher bounds = matchOption("--filter bounds", match.group(3), BOUNDS, "9..17");
+        yield Map.of(
+            "dimension",
+            match.group(1),
+            "op",
+            "between",
+            "values",
+            List.of(bounds.group(1), bounds.group(2)));
+      }
       case "~=" ->
           Map.of("dimension", match.group(1), "op", "contains", "values", List.of(match.group(3)));
       default ->

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
 
 /** Runs the report commands against a server whose every answer is partial. */
 class ReportCommandsTest {
@@ -98,6 +100,27 @@ class ReportCommandsTest {
     ReportPrinter.printReport(Json.MAPPER.readTree(ANSWER), new PrintWriter(output));
     assertThat(output.toString())
         .containsSubsequence("previous_clicks", "900", "totals", "931", "2026-01-31", "31");
+  }
+
+  @Test
+  void optionsDescribeEveryShape() throws IOException {
+    ReportRequestOptions options = new ReportRequestOptions();
+    new CommandLine(
+            CommandSpec.create().addMixin("report", CommandSpec.forAnnotatedObject(options)))
+        .parseArgs(
+            ("--from 2026-02-01 --group-by campaign,os --metrics m=clicks-1,n=distinct(device),ctr"
+                    + " --subtotals os --subtotals= --limit-per campaign:3 --others"
+                    + " --filter hour_of_day:9..17 --filter os$=OS")
+                .split(" ", -1));
+    String expected =
+        """
+        {"metrics": [{"name": "m", "formula": "clicks-1"}, {"name": "n", "distinct": "device"}, "ctr"],
+         "subtotals": [["os"], []], "limit_per": {"keys": ["campaign"], "limit": 3, "others": true},
+         "filters": [{"dimension": "hour_of_day", "op": "between", "values": ["9", "17"]},
+                     {"dimension": "os", "op": "ends_with", "values": ["OS"]}]}""";
+    assertThat(
+            (Object) options.createRequest().retain("metrics", "subtotals", "limit_per", "filters"))
+        .isEqualTo(Json.MAPPER.readTree(expected));
   }
 
   private int runCommand(String command) {

@@ -122,7 +122,7 @@ components:
       type: [string, integer]
       description: >-
         An RFC 3339 time, epoch milliseconds, or a date or local time in time_zone. Reports and raw
-        events also accept today, today-7d and the like.
+        events also accept today, today-7d, now, now-1h and the like.
     Watermark: {type: [string, "null"], format: date-time}
     Filter:
       type: object
@@ -132,8 +132,9 @@ components:
         any: {type: array, items: {$ref: "#/components/schemas/Filter"}}
         all: {type: array, items: {$ref: "#/components/schemas/Filter"}}
         not: {$ref: "#/components/schemas/Filter"}
-        dimension: {$ref: "#/components/schemas/Dimension"}
-        op: {enum: [in, not_in, starts_with, contains]}
+        dimension:
+          anyOf: [{$ref: "#/components/schemas/Dimension"}, {enum: [hour_of_day, day_of_week]}]
+        op: {enum: [in, not_in, between, starts_with, ends_with, contains]}
         values: {type: array, items: {type: [string, integer]}}
         value: {type: [string, integer]}
         ignore_case: {type: boolean}
@@ -162,16 +163,38 @@ components:
           items:
             anyOf:
               - {$ref: "#/components/schemas/Dimension"}
-              - {enum: [hour, day, week, month, quarter, hour_of_day, day_of_week]}
-        metrics: {type: array, items: {$ref: "#/components/schemas/Metric"}}
+              - {enum: [minute, quarter_hour, hour, day, week, month, quarter, year, hour_of_day, day_of_week]}
+        metrics:
+          type: array
+          items:
+            anyOf:
+              - {$ref: "#/components/schemas/Metric"}
+              - type: object
+                description: Defines a metric by exactly one of formula and distinct.
+                required: [name]
+                properties:
+                  name: {type: string}
+                  formula: {type: string}
+                  distinct: {$ref: "#/components/schemas/Dimension"}
+        subtotals:
+          type: array
+          description: Further groupings, each a subset of group_by.
+          items: {type: array, items: {type: string}}
+        limit_per:
+          type: object
+          required: [keys, limit]
+          properties:
+            keys: {type: array, items: {type: string}}
+            limit: {type: integer, minimum: 1}
+            others: {type: boolean}
         having:
           type: array
           items:
             type: object
             required: [op, value]
             properties:
-              metric: {$ref: "#/components/schemas/Metric"}
-              field: {$ref: "#/components/schemas/Metric"}
+              metric: {type: string, description: A metric of the schema or of this request.}
+              field: {type: string, description: A synonym of metric.}
               op: {enum: [gt, gte, lt, lte, eq, ne, ">", ">=", "<", "<=", "=", "==", "!="]}
               value: {type: [number, string]}
         order_by:
@@ -211,6 +234,8 @@ components:
       required: [rows]
       properties:
         rows: {type: array, items: {$ref: "#/components/schemas/ReportRow"}}
+        others: {type: array, items: {$ref: "#/components/schemas/ReportRow"}}
+        subtotals: {type: array, items: {$ref: "#/components/schemas/ReportRow"}}
         totals: {$ref: "#/components/schemas/ReportRow"}
         comparison: {$ref: "#/components/schemas/Comparison"}
         row_count: {type: integer, description: The number of rows before offset and limit.}

@@ -53,6 +53,7 @@ class JavaClientTest {
 
       JsonNode job = api.postJson("/v1/reports", createRequest(position).toJson());
       assertPaging(client, position);
+      assertShapes(client, position);
       assertComparisons(client, client.fetchMinWatermark());
       TestCluster.waitUntil(() -> client.fetchChanges(cursor).changes().size() == 4);
       ChangeList changes = client.fetchChanges(cursor);
@@ -78,6 +79,32 @@ class JavaClientTest {
           () -> !List.of("queued", "running").contains(api.getJson(path).get("state").asText()));
       assertThat(api.getJson(path + "/rows").findValuesAsText("cost_micros"))
           .containsExactly("43000");
+    }
+  }
+
+  private static void assertShapes(ReportClient client, String position) throws Exception {
+    ReportResult leading =
+        client.runQuery(
+            createRequest(position)
+                .setGroupBy(ReportField.TimeGrain.YEAR, ReportField.Dimension.CAMPAIGN)
+                .addOrderBy(COST_MICROS, ReportRequest.Direction.DESC)
+                .setLimitPer(1, true, ReportField.TimeGrain.YEAR)
+                .addSubtotals()
+                .includeNames());
+    assertThat(List.of(leading.rows(), leading.others(), leading.subtotals()))
+        .map(rows -> rows.getFirst().getLong(COST_MICROS))
+        .containsExactly(40_000L, 3_000L, 43_000L);
+    assertThat(leading.others().getFirst().hasField(ReportField.Dimension.CAMPAIGN)).isFalse();
+
+    var campaigns = new ReportField.DistinctCount("campaigns", ReportField.Dimension.CAMPAIGN);
+    // 2 February 2026 is a Monday.
+    for (int lastDay : new int[] {1, 2}) {
+      ReportResult counts =
+          client.runQuery(
+              createRequest(position)
+                  .addMetric(campaigns)
+                  .addFilter(ReportFilter.between(ReportField.TimeGrain.DAY_OF_WEEK, 1, lastDay)));
+      assertThat(counts.rows().getFirst().getLong(campaigns)).isEqualTo(lastDay);
     }
   }
 

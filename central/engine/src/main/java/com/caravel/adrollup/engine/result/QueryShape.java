@@ -8,17 +8,28 @@ import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.SortKey;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The fields of a {@link ReportQuery} that differ between the rounds of its merge. */
 public record QueryShape(
     List<Metric> sums, List<MetricCondition> having, List<Order> orderBy, int limit) {
-  /** The JSON form of a {@link SortKey}. */
-  public record Order(String field, boolean descending) {
+  /**
+   * The JSON form of a {@link SortKey}.
+   *
+   * @param formula the field if it is a formula, which a request can define outside the schema
+   */
+  public record Order(String field, boolean descending, @Nullable Metric formula) {
     static Order of(SortKey sortKey) {
-      return new Order(sortKey.field().getFieldName(), sortKey.descending());
+      return new Order(
+          sortKey.field().getFieldName(),
+          sortKey.descending(),
+          sortKey.field() instanceof Metric metric && metric.isFormula() ? metric : null);
     }
 
     SortKey toSortKey(ReportQuery query) {
+      if (formula != null) {
+        return new SortKey(formula, descending);
+      }
       return new SortKey(
           Stream.<ReportField>concat(
                   query.groupBy().stream(),

@@ -47,6 +47,10 @@ public record ConditionFactory(DictionaryCache dictionaries, MemoryQuota.Account
       case Filter.IdIn(Dimension dimension, List<Long> ids) ->
           matchCodes(
               dimension, view -> ids.stream().mapToInt(id -> view.findValueCode(dimension, id)));
+      case Filter.IdBetween bounds ->
+          matchValues(
+              bounds.dimension(),
+              view -> code -> bounds.matchesId(view.getLong(bounds.dimension(), code)));
       case Filter.TextIn(Dimension dimension, List<String> texts) ->
           matchCodes(
               dimension,

@@ -114,12 +114,10 @@ final class ArrowSchema {
   }
 
   private int addField(ReportColumn column, byte typeTag, int typeOffset) {
-    boolean isNullable =
-        column.type() == ReportColumn.Type.NAME || column.type() == ReportColumn.Type.RATIO;
     return Field.createField(
         builder,
         builder.createString(column.name()),
-        isNullable,
+        column.isOptional(),
         typeTag,
         typeOffset,
         0,

@@ -101,23 +101,24 @@ final class ParquetRowSchema extends WriteSupport<ReportRow> {
   }
 
   private static Type createType(ReportColumn column) {
+    Type.Repetition repetition =
+        column.isOptional() ? Type.Repetition.OPTIONAL : Type.Repetition.REQUIRED;
     var builder =
         switch (column.type()) {
-          case ID, INTEGER -> Types.required(PrimitiveTypeName.INT64);
+          case ID, INTEGER -> Types.primitive(PrimitiveTypeName.INT64, repetition);
           case INSTANT ->
-              Types.required(PrimitiveTypeName.INT64)
+              Types.primitive(PrimitiveTypeName.INT64, repetition)
                   .as(
                       LogicalTypeAnnotation.timestampType(
                           true, LogicalTypeAnnotation.TimeUnit.MILLIS));
-          case TEXT ->
-              Types.required(PrimitiveTypeName.BINARY).as(LogicalTypeAnnotation.stringType());
-          case NAME ->
-              Types.optional(PrimitiveTypeName.BINARY).as(LogicalTypeAnnotation.stringType());
+          case TEXT, NAME ->
+              Types.primitive(PrimitiveTypeName.BINARY, repetition)
+                  .as(LogicalTypeAnnotation.stringType());
           case AMOUNT ->
-              Types.required(PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY)
+              Types.primitive(PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY, repetition)
                   .length(DECIMAL_BYTES)
                   .as(LogicalTypeAnnotation.decimalType(0, DECIMAL_DIGITS));
-          case RATIO -> Types.optional(PrimitiveTypeName.DOUBLE);
+          case RATIO -> Types.primitive(PrimitiveTypeName.DOUBLE, repetition);
         };
     return builder.named(column.name());
   }

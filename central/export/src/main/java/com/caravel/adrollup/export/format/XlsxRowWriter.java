@@ -1,7 +1,6 @@
 package com.caravel.adrollup.export.format;
 
 import com.caravel.adrollup.model.Json;
-import com.caravel.adrollup.model.query.TimeGrain;
 import com.caravel.adrollup.query.output.ReportColumn;
 import com.caravel.adrollup.query.output.ReportMetadata;
 import com.caravel.adrollup.query.output.RowWriter;
@@ -112,7 +111,8 @@ final class XlsxRowWriter implements RowWriter {
   }
 
   private void writeTime(int columnIndex, long timeMs) {
-    if (metadata.query().groupBy().contains(TimeGrain.HOUR)) {
+    if (metadata.query().getTimeGrains().stream()
+        .anyMatch(grain -> grain.dividesDays() && !grain.isCyclic())) {
       // A date cell has no offset, which tells the two occurrences of a repeated hour apart.
       writeText(columnIndex, timeFormatter.formatTime(timeMs));
     } else {

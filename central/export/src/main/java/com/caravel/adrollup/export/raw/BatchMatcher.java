@@ -47,7 +47,7 @@ final class BatchMatcher {
       case Filter.Not not -> !matchesTuple(not.operand(), bytes, start);
       case Filter.TypeIn _ ->
           throw new IllegalArgumentException("A tuple has no event type: filter=" + filter);
-      case Filter.IdIn ids ->
+      case Filter.IdLeaf ids ->
           ids.matchesId(Tuples.readLong(bytes, start, ids.dimension().getIndexInGroup()));
       case Filter.TextLeaf texts ->
           texts.matchesText(Tuples.readString(bytes, start, texts.dimension().getIndexInGroup()));

@@ -36,8 +36,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Computes a report of any size on the snapshots of one session. It fetches one range of group
  * hashes at a time, which holds all parts of its groups, and spills it as a sorted run. A report
- * with a small limit is computed like a query instead, so that it is pruned. One step runs at a
- * time.
+ * with a small limit is computed like a query instead, so that it is pruned, and so is a composite
+ * one. One step runs at a time.
  */
 final class ReportComputation {
   // The progress at the end of the first scan, and of all fetching. Merging is the rest.
@@ -130,7 +130,7 @@ final class ReportComputation {
             summary ->
                 new ResultSummary(
                     Math.max(0, sorter.getFinalRowCount() - query.options().offset()),
-                    groupCount > sorter.getFinalRowCount(),
+                    groupCount > query.includeSkippedRows().limit(),
                     summary,
                     attempt.checkCompleteness(),
                     attempt.createStats(stats),
@@ -155,7 +155,8 @@ final class ReportComputation {
     // Until a round has been measured, every text key may have the maximum length.
     int maxRoundRows = countRoundRows(estimateMaxRowBytes(query));
     ReportQuery rowQuery = query.includeSkippedRows();
-    if (rowQuery.limit() <= Math.min(maxQueryRows, maxRoundRows / ROUND_ROWS_PER_TOP_ROW)) {
+    if (query.isComposite()
+        || rowQuery.limit() <= Math.min(maxQueryRows, maxRoundRows / ROUND_ROWS_PER_TOP_ROW)) {
       CompletableFuture<PartialResult> rows = composer.computeRows(rowQuery, attempt.getSession());
       trackScans(rows, FETCH_SHARE, WorkProgress.NONE);
       return rows.thenCompose(
@@ -208,9 +209,21 @@ final class ReportComputation {
   }
 
   private Empty addTopRows(PartialResult rows) throws IOException {
-    groupCount = rows.getRowCount() + rows.getOmittedGroupCount();
+    int returnedGroupCount = ReportComposer.countGroups(query, rows);
+    groupCount = returnedGroupCount + rows.getOmittedGroupCount();
     checkRowCount(groupCount);
-    sorter.addRun(rows);
+    if (!query.isComposite()) {
+      sorter.addRun(rows);
+    } else if (query.options().offset() > returnedGroupCount
+        && returnedGroupCount < rows.getRowCount()) {
+      // Readers skip the offset, which would include subtotals.
+      throw ServiceException.invalidRequest(
+          "invalid_query",
+          "offset=%d exceeds the report's %d rows"
+              .formatted(query.options().offset(), returnedGroupCount));
+    } else {
+      sorter.setOrderedRows(rows);
+    }
     return new Empty();
   }
 

@@ -67,6 +67,14 @@ public final class ExternalSorter {
     }
   }
 
+  /** Makes {@code rows} the whole output, in their order and whatever the limit. */
+  public void setOrderedRows(PartialResult rows) throws IOException {
+    for (int start = 0; start < rows.getRowCount(); start += OUTPUT_BLOCK_ROWS) {
+      int end = Math.min(rows.getRowCount(), start + OUTPUT_BLOCK_ROWS);
+      output.appendBlock(rows.selectRows(IntStream.range(start, end).toArray()));
+    }
+  }
+
   /**
    * Writes the next block of the output, or returns false if it is complete up to the query's
    * limit.
@@ -92,7 +100,7 @@ public final class ExternalSorter {
 
   /** Returns the number of rows that the output has once the present runs are merged. */
   public long getFinalRowCount() {
-    return Math.min(runs.getRowCount(), query.limit());
+    return Math.max(output.getRowCount(), Math.min(runs.getRowCount(), query.limit()));
   }
 
   public BlockFile getOutput() {

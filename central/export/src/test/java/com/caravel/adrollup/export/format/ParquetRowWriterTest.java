@@ -10,6 +10,7 @@ import com.caravel.adrollup.engine.result.TextColumn;
 import com.caravel.adrollup.export.StoreCluster;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.query.output.RowWriter;
 import com.caravel.adrollup.query.report.ResultRow;
 import com.caravel.adrollup.query.result.ReportRow;
@@ -67,6 +68,21 @@ class ParquetRowWriterTest {
   }
 
   @Test
+  void keysThatASubtotalLacksAreNull(@TempDir Path directory) throws IOException, SQLException {
+    ReportQuery query =
+        StoreCluster.createQuery("'group_by': ['day', 'publisher'], 'limit': 1, 'subtotals': [[]]");
+    List<ReportRow> rows =
+        new StoreCluster(1, Settings.DEFAULTS, StoreCluster.generateEvents(10))
+            .executeQuery(query)
+            .rows();
+    assertThat(
+            queryFile(
+                "SELECT concat_ws('|', row_type, day IS NULL, publisher IS NULL) FROM read_parquet(?)",
+                writeFile(directory, query, rows)))
+        .containsExactly("group|false|false", "subtotal()|true|true");
+  }
+
+  @Test
   void duckDbReadsAnEmptyReport(@TempDir Path directory) throws IOException, SQLException {
     assertThat(queryFile("SELECT count(os) FROM read_parquet(?)", writeFile(directory, List.of())))
         .containsExactly("0");
@@ -89,10 +105,15 @@ class ParquetRowWriterTest {
   }
 
   private static Path writeFile(Path directory, List<ReportRow> rows) throws IOException {
+    return writeFile(directory, QUERY, rows);
+  }
+
+  private static Path writeFile(Path directory, ReportQuery query, List<ReportRow> rows)
+      throws IOException {
     Path file = directory.resolve("report.parquet");
     try (OutputStream output = Files.newOutputStream(file)) {
       RowWriter writer =
-          ExportFormat.PARQUET.createWriter(StoreCluster.createMetadata(QUERY), output);
+          ExportFormat.PARQUET.createWriter(StoreCluster.createMetadata(query), output);
       writer.writeRows(rows);
       writer.finishOutput();
     }

@@ -78,6 +78,10 @@ class AsyncReportServiceTest {
             "'from': '2026-11-01', 'to': '2026-11-06', 'time_zone': 'America/Vancouver', 'group_by': ['publisher', 'day'], 'totals': true,"
                 + " 'compare': {'from': '2026-10-25', 'to': '2026-11-01'}, 'order_by': [{'field': 'cost_micros'}], 'row_count': true",
             "'advertiser': 9, 'group_by': ['day']",
+            "'group_by': ['publisher', 'creative', 'hour'], 'subtotals': [['publisher'], []], 'offset': 2, 'row_count': true",
+            "'from': '2026-11-01', 'to': '2026-11-06', 'group_by': ['day', 'publisher'], 'limit_per': {'keys': ['day'], 'limit': 2, 'others': true}, 'limit': 5,"
+                + " 'compare': 'previous_period', 'order_by': [{'field': 'clicks', 'direction': 'desc'}]",
+            "'group_by': ['day'], 'metrics': [{'name': 'reach', 'distinct': 'publisher'}], 'order_by': [{'field': 'reach'}], 'totals': true",
             "'group_by': ['publisher', 'hour', 'creative']",
             "'group_by': ['publisher'], 'order_by': [{'field': 'revenue_micros', 'direction': 'desc'}], 'limit': 900",
             "'group_by': ['publisher'], 'order_by': [{'field': 'cpc_micros', 'direction': 'desc'}, {'field': 'ctr'}],"

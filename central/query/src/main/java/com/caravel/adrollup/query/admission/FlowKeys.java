@@ -56,6 +56,7 @@ public final class FlowKeys {
   /** Returns whether narrow rollups can probably answer {@code query} with few groups. */
   private static boolean isSimple(ReportQuery query) {
     return !query.rawOnly()
+        && query.listDistinctCounts().isEmpty()
         && query.fromMs() % CELL_MS == 0
         && query.toMs() % CELL_MS == 0
         && query.getGroupDimensions().size() <= MAX_SIMPLE_KEY_COUNT
@@ -69,6 +70,7 @@ public final class FlowKeys {
   private static boolean isPrunable(ReportQuery query) {
     return query.includeSkippedRows().limit() <= MAX_SIMPLE_LIMIT
         && query.having().isEmpty()
+        && query.options().shape().isEmpty()
         && !(query.getTotalOrder().getFirst().field() instanceof Metric metric && metric.isRatio());
   }
 }

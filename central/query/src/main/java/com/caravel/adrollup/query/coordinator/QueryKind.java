@@ -22,6 +22,7 @@ public enum QueryKind {
   boolean hasMultipleCalls(ReportQuery query) {
     return this == REPORT
         ? (query.options().totals()
+            || query.isComposite()
             || query.options().comparisonRange() != null
             || CurrencyCheck.needsEventCheck(query))
         : this != SINGLE_CALL;

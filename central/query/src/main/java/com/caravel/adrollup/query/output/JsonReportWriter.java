@@ -2,6 +2,8 @@ package com.caravel.adrollup.query.output;
 
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.ReportShape;
+import com.caravel.adrollup.model.query.ReportShape.RowKind;
 import com.caravel.adrollup.model.query.TimeShift;
 import com.caravel.adrollup.query.report.ComparisonJoin;
 import com.caravel.adrollup.query.result.Report;
@@ -14,6 +16,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.temporal.ChronoUnit;
+import java.util.Iterator;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -39,16 +42,38 @@ public final class JsonReportWriter {
     JsonRowEncoder encoder = new JsonRowEncoder(metadata.query(), metadata.names(), generator);
     generator.writeStartObject();
     generator.writeArrayFieldStart("rows");
+    ReportQuery query = metadata.query();
+    Iterator<RowKind> laterKinds =
+        query.options().shape().listGroupings(query.groupBy()).stream()
+            .map(ReportShape.Grouping::kind)
+            .distinct()
+            .skip(1)
+            .iterator();
     return new RowWriter() {
+      private RowKind openKind = RowKind.ROWS;
+
       @Override
       public void writeRow(ReportRow row) throws IOException {
+        ReportShape.Grouping grouping = row.findGrouping();
+        while (grouping != null && grouping.kind() != openKind) {
+          startNextArray();
+        }
         generator.writeStartObject();
         encoder.writeFields(row);
         generator.writeEndObject();
       }
 
+      private void startNextArray() throws IOException {
+        openKind = laterKinds.next();
+        generator.writeEndArray();
+        generator.writeArrayFieldStart(openKind.name().toLowerCase(Locale.ROOT));
+      }
+
       @Override
       public void finishOutput() throws IOException {
+        while (laterKinds.hasNext()) {
+          startNextArray();
+        }
         generator.writeEndArray();
         for (Map.Entry<String, ?> field : extraFields.entrySet()) {
           generator.writeObjectField(field.getKey(), field.getValue());

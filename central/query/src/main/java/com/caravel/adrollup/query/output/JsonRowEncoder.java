@@ -1,6 +1,7 @@
 package com.caravel.adrollup.query.output;
 
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportField;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
 /** Encodes report rows as JSON objects. Not thread-safe. */
 final class JsonRowEncoder {
   private final JsonGenerator generator;
+  private final List<GroupKey> keys;
   private final List<KeyType> keyTypes;
   private final List<SerializedString> keyNames;
   private final List<Optional<ReportColumn>> nameColumns;
@@ -29,6 +31,7 @@ final class JsonRowEncoder {
 
   JsonRowEncoder(ReportQuery query, ReportNames names, JsonGenerator generator) {
     this.generator = generator;
+    keys = query.groupBy();
     keyTypes = KeyType.listTypes(query);
     keyNames = encodeNames(query.groupBy());
     nameColumns =
@@ -55,6 +58,9 @@ final class JsonRowEncoder {
   /** Writes the keys and metrics of {@code row} into the current object. */
   void writeFields(ReportRow row) throws IOException {
     for (int keyIndex = 0; keyIndex < keyTypes.size(); keyIndex++) {
+      if (!row.hasKey(keys.get(keyIndex))) {
+        continue;
+      }
       generator.writeFieldName(keyNames.get(keyIndex));
       writeKey(row, keyIndex);
       ReportColumn nameColumn = nameColumns.get(keyIndex).orElse(null);

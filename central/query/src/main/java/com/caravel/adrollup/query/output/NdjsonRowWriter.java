@@ -4,6 +4,7 @@ import com.caravel.adrollup.query.result.ReportRow;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Objects;
 
 /** Writes one JSON object per line. */
 public final class NdjsonRowWriter implements RowWriter {
@@ -21,6 +22,10 @@ public final class NdjsonRowWriter implements RowWriter {
   public void writeRow(ReportRow row) throws IOException {
     generator.writeStartObject();
     encoder.writeFields(row);
+    if (metadata.query().options().shape().hasSummaryRows()) {
+      generator.writeStringField(
+          ReportColumn.ROW_TYPE_NAME, Objects.requireNonNull(row.findGrouping()).getLabel());
+    }
     if (metadata.marksRowsPartial()) {
       generator.writeStringField(
           ReportMetadata.COMPLETENESS_FIELD, metadata.completeness().status().toString());

@@ -11,10 +11,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A column of a report in a tabular format. */
-public record ReportColumn(String name, Type type, ValueReader reader) {
+/**
+ * A column of a report in a tabular format.
+ *
+ * @param isOptional whether a value can be null
+ */
+public record ReportColumn(String name, Type type, boolean isOptional, ValueReader reader) {
+  /** The column that tells groups from subtotals and others, in a report that has those. */
+  static final String ROW_TYPE_NAME = "row_type";
+
+  public ReportColumn(String name, Type type, ValueReader reader) {
+    this(name, type, type == Type.NAME || type == Type.RATIO, reader);
+  }
+
   /** What a column holds, and the class of its values. */
   public enum Type {
     /** A Long. */
@@ -42,10 +54,22 @@ public record ReportColumn(String name, Type type, ValueReader reader) {
   /** Returns the keys with their names, the metrics, their previous values and any partial mark. */
   public static List<ReportColumn> listColumns(ReportMetadata metadata) {
     ReportQuery query = metadata.query();
+    boolean hasSummaryRows = query.options().shape().hasSummaryRows();
     List<ReportColumn> columns = new ArrayList<>();
     for (int keyIndex = 0; keyIndex < query.groupBy().size(); keyIndex++) {
-      columns.add(createKeyColumn(query.groupBy().get(keyIndex), keyIndex));
-      metadata.names().findColumn(query, keyIndex).ifPresent(columns::add);
+      GroupKey key = query.groupBy().get(keyIndex);
+      Stream.concat(
+              Stream.of(createKeyColumn(key, keyIndex)),
+              metadata.names().findColumn(query, keyIndex).stream())
+          .map(column -> hasSummaryRows ? column.restrictToKey(key) : column)
+          .forEach(columns::add);
+    }
+    if (hasSummaryRows) {
+      columns.add(
+          new ReportColumn(
+              ROW_TYPE_NAME,
+              Type.TEXT,
+              row -> Objects.requireNonNull(row.findGrouping()).getLabel()));
     }
     query.metrics().forEach(metric -> columns.add(createMetricColumn("", metric, row -> row)));
     if (query.options().comparisonRange() != null) {
@@ -63,6 +87,12 @@ public record ReportColumn(String name, Type type, ValueReader reader) {
               _ -> metadata.completeness().status().toString()));
     }
     return columns;
+  }
+
+  /** Returns this column with null in the rows that lack key. */
+  private ReportColumn restrictToKey(GroupKey key) {
+    return new ReportColumn(
+        name, type, true, row -> row.hasKey(key) ? reader.readValue(row) : null);
   }
 
   private static ReportColumn createKeyColumn(GroupKey key, int keyIndex) {

@@ -53,6 +53,10 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
     this.engine = engine;
   }
 
+  int getMaxRowCount() {
+    return environment.settings().get(QuerySettings.MAX_RESULT_ROWS);
+  }
+
   /** Returns the sources of {@code query} that are the targets of {@code session}. */
   public GroupSources createShardSources(ReportQuery query, ClusterSession session) {
     return new SessionFetcher(this, session, query);

@@ -30,20 +30,40 @@ record PreviousSums(PartialResult result, int rowIndex, int keyCount, List<Metri
             Stream.concat(
                     Stream.of(clearSums(query.getRequiredSums(), rows)), previousGroups.stream())
                 .toList());
-    PartialResult previous = merger.buildResult();
+    // The groups of rows come first, in their order.
+    PartialResult previous =
+        merger.buildResult().selectRows(IntStream.range(0, rows.getRowCount()).toArray());
     List<KeyColumn> keys = new ArrayList<>(listKeyColumns(query, rows));
-    for (Metric sum : query.getRequiredSums()) {
-      long[] lowBits = new long[rows.getRowCount()];
-      long[] highBits = new long[rows.getRowCount()];
-      for (int row = 0; row < rows.getRowCount(); row++) {
-        Sums previousRow = new ResultRow(previous, merger.getMergedRow(row), null);
-        lowBits[row] = previousRow.getLowBits(sum);
-        highBits[row] = previousRow.getHighBits(sum);
-      }
-      keys.add(new LongColumn(lowBits));
-      keys.add(new LongColumn(highBits));
-    }
+    query.getRequiredSums().forEach(sum -> keys.addAll(splitSums(previous, sum)));
     return rows.withKeys(keys);
+  }
+
+  /** Returns the two key columns for the column {@code sum} of {@code rows}. */
+  static List<KeyColumn> splitSums(PartialResult rows, Metric sum) {
+    long[] lowBits = new long[rows.getRowCount()];
+    long[] highBits = new long[rows.getRowCount()];
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      Sums sums = new ResultRow(rows, row, null);
+      lowBits[row] = sums.getLowBits(sum);
+      highBits[row] = sums.getHighBits(sum);
+    }
+    return List.of(new LongColumn(lowBits), new LongColumn(highBits));
+  }
+
+  /** Returns the previous values of {@code sum} in a result of {@link #attachSums}. */
+  static SumColumn extractSums(ReportQuery query, PartialResult rows, Metric sum) {
+    int keyIndex = query.groupBy().size() + 2 * List.copyOf(query.getRequiredSums()).indexOf(sum);
+    SumColumn column =
+        new SumColumn(
+            IntStream.range(0, rows.getRowCount())
+                .mapToLong(row -> rows.getLongKey(keyIndex, row))
+                .toArray());
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      long carry =
+          rows.getLongKey(keyIndex + 1, row) + (rows.getLongKey(keyIndex, row) >>> (Long.SIZE - 1));
+      column.addShifted(row, 2 * carry, Long.SIZE - 1);
+    }
+    return column;
   }
 
   /** Returns {@code groups} with only {@code sums}, all at zero. */

@@ -13,6 +13,7 @@ import com.caravel.adrollup.model.query.MetricCondition;
 import com.caravel.adrollup.model.query.ReportOptions;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryBuilder;
+import com.caravel.adrollup.model.query.ReportShape;
 import com.caravel.adrollup.model.query.ShiftedRange;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.coordinator.QueryAttempt;
@@ -22,6 +23,7 @@ import com.caravel.adrollup.query.result.ReportSummary;
 import com.caravel.adrollup.query.session.ClusterSession;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -41,14 +43,19 @@ public record ReportComposer(ShardEngine engine, GroupOperation operation, Sourc
                     query,
                     ResultRow.listRows(query, rows)
                         .subList(
-                            Math.min(query.options().offset(), rows.getRowCount()),
+                            Math.min(query.options().offset(), countGroups(query, rows)),
                             rows.getRowCount()),
                     rows.isTruncated(),
-                    rows.getRowCount() + rows.getOmittedGroupCount(),
+                    countGroups(query, rows) + rows.getOmittedGroupCount(),
                     summary,
                     attempt.checkCompleteness(),
                     attempt.createStats(rows.getStats().plus(summary.stats())),
                     rows.estimateByteSize()));
+  }
+
+  /** Returns the number of rows of {@link #computeRows} that are not subtotals or others. */
+  public static int countGroups(ReportQuery query, PartialResult rows) {
+    return query.isComposite() ? new CompositeLayout(query).countGroups(rows) : rows.getRowCount();
   }
 
   /**
@@ -82,8 +89,18 @@ public record ReportComposer(ShardEngine engine, GroupOperation operation, Sourc
   private CompletableFuture<Boolean> hasAmounts(
       ReportQuery query, Filter advertisers, ClusterSession session) {
     List<Metric> amounts = query.getRequiredSums().stream().filter(Metric::isAmount).toList();
+    // The keys of a grouping that adds advertisers' amounts, if one does.
+    List<GroupKey> keys =
+        query.options().shape().listGroupings(query.groupBy()).stream()
+            .map(ReportShape.Grouping::keys)
+            .filter(grouping -> grouping.stream().noneMatch(CurrencyCheck::separatesCurrencies))
+            .max(Comparator.comparingInt(List::size))
+            .orElse(query.groupBy());
     ReportQuery selection =
-        query.toBuilder().filter(query.filter().and(advertisers)).currencies(Map.of()).build();
+        query.selectGrouping(keys).toBuilder()
+            .filter(query.filter().and(advertisers))
+            .currencies(Map.of())
+            .build();
     ReportQuery totalsQuery =
         selectTotals(selection)
             .metrics(Stream.concat(COUNTS.stream(), amounts.stream()).toList())
@@ -95,8 +112,8 @@ public record ReportComposer(ShardEngine engine, GroupOperation operation, Sourc
               boolean hasTotal = hasNonZeroSum(row, amounts);
               return hasTotal
                       || !hasNonZeroSum(row, COUNTS)
-                      || query.groupBy().isEmpty()
-                      || query.groupBy().stream().anyMatch(CurrencyCheck::separatesCurrencies)
+                      || keys.isEmpty()
+                      || keys.stream().anyMatch(CurrencyCheck::separatesCurrencies)
                   ? CompletableFuture.completedFuture(hasTotal)
                   : hasGroupAmounts(selection, amounts, session);
             });
@@ -193,7 +210,7 @@ public record ReportComposer(ShardEngine engine, GroupOperation operation, Sourc
 
   private CompletableFuture<ReportSummary> addUnmatchedTime(
       ReportSummary summary, ReportQuery query, ClusterSession session) {
-    return gatherRows(query, session)
+    return computeRows(query, session)
         .thenApply(
             rows -> {
               // A time without events is listed once, with zeros.
@@ -203,7 +220,9 @@ public record ReportComposer(ShardEngine engine, GroupOperation operation, Sourc
               times.add(
                   new ReportSummary.UnmatchedTime(
                       layout,
-                      ResultRow.listRows(isEmpty ? PartialResult.createEmpty(layout) : rows)));
+                      isEmpty
+                          ? ResultRow.listRows(PartialResult.createEmpty(layout))
+                          : ResultRow.listRows(query, rows)));
               return new ReportSummary(
                   summary.totals(), times, summary.stats().plus(rows.getStats()));
             });
@@ -211,15 +230,14 @@ public record ReportComposer(ShardEngine engine, GroupOperation operation, Sourc
 
   /** Starts the query whose single row is the totals of {@code query}. */
   private static ReportQueryBuilder selectTotals(ReportQuery query) {
-    return query.toBuilder()
-        .groupBy(List.of())
-        .having(List.of())
-        .orderBy(List.of())
-        .limit(ReportQuery.NO_LIMIT);
+    return query.selectGrouping(List.of()).toBuilder();
   }
 
   /** Returns the rows of {@code query}, with its comparison, before its offset is applied. */
   public CompletableFuture<PartialResult> computeRows(ReportQuery query, ClusterSession session) {
+    if (query.isComposite()) {
+      return new ShapeComposer(new GroupReader(this, session)).computeRows(query);
+    }
     return query.options().comparisonRange() == null
         ? gatherRows(query, session)
         : planner

@@ -21,6 +21,10 @@ public record ResultRow(PartialResult result, int rowIndex, @Nullable Sums previ
 
   /** Returns a view of the finished rows of {@code query}, with any {@link PreviousSums}. */
   public static List<ReportRow> listRows(ReportQuery query, PartialResult result) {
+    if (query.isComposite()) {
+      CompositeLayout layout = new CompositeLayout(query);
+      return createLazyList(result.getRowCount(), row -> layout.createRow(result, row));
+    }
     if (query.options().comparisonRange() == null) {
       return listRows(result);
     }

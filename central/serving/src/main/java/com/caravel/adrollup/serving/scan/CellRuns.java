@@ -1,9 +1,9 @@
 package com.caravel.adrollup.serving.scan;
 
 import com.caravel.adrollup.model.query.ReportQuery;
-import com.caravel.adrollup.model.query.ShiftedRange;
 import com.caravel.adrollup.model.query.TimeBucket;
 import com.caravel.adrollup.model.query.TimeBuckets;
+import com.caravel.adrollup.model.query.TimeGrain;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.time.Zone;
 import com.caravel.adrollup.serving.table.TableSpec;
@@ -49,12 +49,15 @@ final class CellRuns {
 
   /** Returns whether no time bucket of {@code query} divides a quarter hour inside its range. */
   static boolean hasAlignedBuckets(ReportQuery query) {
+    if (query.groupBy().contains(TimeGrain.MINUTE)) {
+      return false;
+    }
     if (query.shift() != null) {
       return listBuckets(query, TimeBuckets.of(query), query.fromMs(), query.toMs()).stream()
           .allMatch(CellRuns::isAligned);
     }
     Zone zone = query.timeZone();
-    return query.getTimeGrains().isEmpty()
+    return (query.getTimeGrains().isEmpty() && query.hours().isAll())
         || (hasAlignedOffset(zone, query.fromMs())
             && zone.listTransitions(query.fromMs(), query.toMs()).stream()
                 .mapToLong(transition -> transition.getInstant().toEpochMilli())
@@ -81,8 +84,7 @@ final class CellRuns {
             Grain.QUARTER_HOUR.getCellEnd(Math.max(fromMs, query.fromMs()) - 1),
             Grain.QUARTER_HOUR.getCellStart(Math.min(toMs, query.toMs())));
     List<TimeBucket> clipped = new ArrayList<>();
-    for (TimeRange range :
-        query.shift() == null ? List.of(cells) : new ShiftedRange(query).listMatchedRanges(cells)) {
+    for (TimeRange range : query.listSelectedRanges(cells)) {
       for (long timeMs = range.fromMs();
           timeMs < range.toMs();
           timeMs = clipped.getLast().endMs()) {

@@ -107,6 +107,9 @@ record FilterCompiler(QueryAxes axes, long rowCount) {
                     TupleFormat.writeNumber(id, encoded);
                     return values.findRank(encoded);
                   });
+      case Filter.IdBetween bounds ->
+          IntStream.range(0, values.getValueCount())
+              .filter(rank -> bounds.matchesId(values.getNumber(rank)));
       case Filter.TextIn texts ->
           findTexts(values, texts.values())
               .filter(rank -> rank >= 0 && matchesRank(values, texts, rank));

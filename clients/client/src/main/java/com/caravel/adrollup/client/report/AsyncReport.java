@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /** A report that the cluster computes in the background. Thread-safe; methods block. */
 public final class AsyncReport {
@@ -85,7 +86,11 @@ public final class AsyncReport {
     ObjectNode report = (ObjectNode) apiClient.getJson(pagePath);
     for (JsonNode page = report; page.hasNonNull("next_cursor"); ) {
       page = apiClient.getJson(pagePath + "&cursor=" + page.get("next_cursor").asText());
-      page.path("rows").forEach(report.withArrayProperty("rows")::add);
+      for (String name : List.of("rows", "others", "subtotals")) {
+        if (page.has(name)) {
+          page.get(name).forEach(report.withArrayProperty(name)::add);
+        }
+      }
     }
     report.remove("next_cursor");
     return report;

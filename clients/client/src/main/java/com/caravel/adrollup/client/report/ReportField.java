@@ -39,10 +39,22 @@ public sealed interface ReportField {
     MONTH,
     HOUR_OF_DAY,
     DAY_OF_WEEK,
-    QUARTER
+    QUARTER,
+    MINUTE,
+    QUARTER_HOUR,
+    YEAR
   }
 
-  enum Metric implements ReportField {
+  /** A column that a report computes. */
+  sealed interface Figure extends ReportField {}
+
+  /** A metric that {@link ReportRequest#addMetric} defines, such as {@code clicks / events}. */
+  record Formula(String name, String formula) implements Figure {}
+
+  /** The number of a dimension's values in a row, which {@link ReportRequest#addMetric} defines. */
+  record DistinctCount(String name, Dimension dimension) implements Figure {}
+
+  enum Metric implements Figure {
     IMPRESSIONS,
     CLICKS,
     CONVERSIONS,

@@ -16,7 +16,8 @@ public final class ReportFilter {
     return compareStrings(dimension, "in", values);
   }
 
-  public static ReportFilter in(Dimension dimension, long... values) {
+  /** Takes an integer dimension, {@code HOUR_OF_DAY} or {@code DAY_OF_WEEK}. */
+  public static ReportFilter in(ReportField.Key dimension, long... values) {
     ReportFilter filter = compareStrings(dimension, "in");
     Arrays.stream(values).forEach(filter.json.withArrayProperty("values")::add);
     return filter;
@@ -24,6 +25,17 @@ public final class ReportFilter {
 
   public static ReportFilter startsWith(Dimension dimension, String prefix) {
     return compareStrings(dimension, "starts_with", prefix);
+  }
+
+  /** Takes the keys of {@link #in(ReportField.Key, long...)}. Both bounds are inclusive. */
+  public static ReportFilter between(ReportField.Key dimension, long min, long max) {
+    ReportFilter filter = compareStrings(dimension, "between");
+    filter.json.withArrayProperty("values").add(min).add(max);
+    return filter;
+  }
+
+  public static ReportFilter endsWith(Dimension dimension, String suffix) {
+    return compareStrings(dimension, "ends_with", suffix);
   }
 
   public static ReportFilter contains(Dimension dimension, String substring) {
@@ -60,7 +72,7 @@ public final class ReportFilter {
   }
 
   private static ReportFilter compareStrings(
-      Dimension dimension, String operator, String... values) {
+      ReportField.Key dimension, String operator, String... values) {
     ReportFilter filter = new ReportFilter();
     Arrays.stream(values)
         .forEach(

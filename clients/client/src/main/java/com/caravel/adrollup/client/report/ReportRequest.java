@@ -1,6 +1,7 @@
 package com.caravel.adrollup.client.report;
 
 import com.caravel.adrollup.client.report.ReportField.Metric;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
@@ -65,6 +66,43 @@ public final class ReportRequest {
     return setFields("metrics", metrics);
   }
 
+  /** Adds a column after those of {@link #setMetrics}, or instead of the default ones. */
+  public ReportRequest addMetric(ReportField.Figure metric) {
+    ArrayNode metrics = json.withArrayProperty("metrics");
+    switch (metric) {
+      case Metric _ -> metrics.add(metric.getApiName());
+      case ReportField.Formula formula ->
+          metrics.addObject().put("name", metric.getApiName()).put("formula", formula.formula());
+      case ReportField.DistinctCount count ->
+          metrics
+              .addObject()
+              .put("name", metric.getApiName())
+              .put("distinct", count.dimension().getApiName());
+    }
+    return this;
+  }
+
+  /** Adds the groups of some keys to {@link ReportResult#subtotals}. */
+  public ReportRequest addSubtotals(ReportField.Key... keys) {
+    addNames(keys, json.withArrayProperty("subtotals").addArray());
+    return this;
+  }
+
+  /**
+   * Keeps the first rowCount rows for each value of keys.
+   *
+   * @param includesOthers requests {@link ReportResult#others}
+   */
+  public ReportRequest setLimitPer(int rowCount, boolean includesOthers, ReportField.Key... keys) {
+    addNames(
+        keys,
+        json.putObject("limit_per")
+            .put("limit", rowCount)
+            .put("others", includesOthers)
+            .putArray("keys"));
+    return this;
+  }
+
   /** Adds a condition that events must meet, in addition to earlier ones. */
   public ReportRequest addFilter(ReportFilter filter) {
     json.withArrayProperty("filters").add(filter.toJson());
@@ -72,7 +110,8 @@ public final class ReportRequest {
   }
 
   /** Adds a condition that rows must meet, in addition to earlier ones. */
-  public ReportRequest addHaving(Metric metric, Comparison comparison, BigDecimal value) {
+  public ReportRequest addHaving(
+      ReportField.Figure metric, Comparison comparison, BigDecimal value) {
     json.withArrayProperty("having")
         .addObject()
         .put("metric", metric.getApiName())
@@ -179,7 +218,11 @@ public final class ReportRequest {
   }
 
   private ReportRequest setFields(String name, ReportField[] fields) {
-    Arrays.stream(fields).map(ReportField::getApiName).forEach(json.putArray(name)::add);
+    addNames(fields, json.putArray(name));
     return this;
+  }
+
+  private static void addNames(ReportField[] fields, ArrayNode target) {
+    Arrays.stream(fields).map(ReportField::getApiName).forEach(target::add);
   }
 }

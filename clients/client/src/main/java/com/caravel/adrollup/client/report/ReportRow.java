@@ -1,6 +1,5 @@
 package com.caravel.adrollup.client.report;
 
-import com.caravel.adrollup.client.report.ReportField.Metric;
 import com.caravel.adrollup.client.report.ReportField.TimeGrain;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigInteger;
@@ -10,6 +9,11 @@ import java.util.OptionalDouble;
 
 /** One row of a report. A getter throws IllegalArgumentException if its field is not in the row. */
 public record ReportRow(JsonNode json) {
+  /** Returns false for a key that a subtotal or a row of others adds up. */
+  public boolean hasField(ReportField field) {
+    return json.has(field.getApiName());
+  }
+
   public String getString(ReportField field) {
     return getValue(field).asText();
   }
@@ -24,12 +28,12 @@ public record ReportRow(JsonNode json) {
   }
 
   /** Returns a derived metric, which is empty if its divisor is zero. */
-  public OptionalDouble getRatio(Metric metric) {
+  public OptionalDouble getRatio(ReportField.Figure metric) {
     JsonNode value = getValue(metric);
     return value.isNull() ? OptionalDouble.empty() : OptionalDouble.of(value.doubleValue());
   }
 
-  /** Returns the first instant of the row's hour, day, week, month or quarter. */
+  /** Returns the first instant of the row's time bucket. */
   public OffsetDateTime getTime(TimeGrain grain) {
     return OffsetDateTime.parse(getString(grain));
   }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Refuses a report that could add amounts of different currencies. */
 public final class CurrencyCheck {
@@ -62,7 +63,8 @@ public final class CurrencyCheck {
     if (currencies.size() <= 1 || !mayEvaluateFor(advertiser, true, query.filter())) {
       return List.of();
     }
-    if (query.options().totals() || !separatesPeriods(query, periods)) {
+    if (query.options().totals()
+        || !streamGroupings(query).allMatch(grouping -> separatesPeriods(grouping, periods))) {
       throw ServiceException.invalidRequest(
           "mixed_currencies",
           "The report would combine amounts in %s, because the currency of advertiser=%d changes at %s. Group by 'currency' without 'totals', filter by one 'currency', or divide the range at that time."
@@ -120,6 +122,7 @@ public final class CurrencyCheck {
         separatesRows(query)
             ? "Omit 'totals'"
             : "Add 'currency' or 'advertiser' to 'group_by'"
+                + (query.options().shape().hasSummaryRows() ? ", 'subtotals' and 'limit_per'" : "")
                 + (query.options().totals() ? " and omit 'totals'" : "");
     return ServiceException.invalidRequest(
         "mixed_currencies",
@@ -138,7 +141,15 @@ public final class CurrencyCheck {
   }
 
   private static boolean separatesRows(ReportQuery query) {
-    return query.groupBy().stream().anyMatch(CurrencyCheck::separatesCurrencies);
+    return streamGroupings(query)
+        .allMatch(
+            grouping -> grouping.groupBy().stream().anyMatch(CurrencyCheck::separatesCurrencies));
+  }
+
+  /** Returns a query for each kind of row of query. */
+  private static Stream<ReportQuery> streamGroupings(ReportQuery query) {
+    return query.options().shape().listGroupings(query.groupBy()).stream()
+        .map(grouping -> query.selectGrouping(grouping.keys()));
   }
 
   /**

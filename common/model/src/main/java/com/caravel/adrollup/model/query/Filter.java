@@ -94,12 +94,26 @@ public sealed interface Filter {
     Dimension dimension();
   }
 
+  /** A predicate over an integer dimension. */
+  sealed interface IdLeaf extends Leaf {
+    boolean matchesId(long id);
+  }
+
+  /** An integer dimension is from {@code min} to {@code max}, inclusive. */
+  record IdBetween(Dimension dimension, long min, long max) implements IdLeaf {
+    @Override
+    public boolean matchesId(long id) {
+      return id >= min && id <= max;
+    }
+  }
+
   /** An integer dimension equals one of {@code values}, which are sorted and distinct. */
-  record IdIn(Dimension dimension, List<Long> values) implements Leaf {
+  record IdIn(Dimension dimension, List<Long> values) implements IdLeaf {
     public IdIn {
       values = values.stream().sorted().distinct().toList();
     }
 
+    @Override
     public boolean matchesId(long id) {
       return Collections.binarySearch(values, id) >= 0;
     }
@@ -133,6 +147,18 @@ public sealed interface Filter {
     @Override
     public boolean matchesText(String text) {
       return values.stream().anyMatch(text::startsWith);
+    }
+  }
+
+  /** A string dimension ends with one of {@code values}. */
+  record EndsWith(Dimension dimension, List<String> values) implements TextLeaf {
+    public EndsWith {
+      values = List.copyOf(values);
+    }
+
+    @Override
+    public boolean matchesText(String text) {
+      return values.stream().anyMatch(text::endsWith);
     }
   }
 

@@ -12,11 +12,13 @@ public final class FilterParser {
   private enum Operator {
     IN,
     NOT_IN,
+    BETWEEN,
     STARTS_WITH,
+    ENDS_WITH,
     CONTAINS
   }
 
-  private static final List<String> LEAF_FIELDS =
+  static final List<String> LEAF_FIELDS =
       List.of("dimension", "op", "values", "value", "ignore_case");
   private static final Map<String, Operator> OPERATORS =
       FieldNames.indexByName(
@@ -33,9 +35,14 @@ public final class FilterParser {
     names = FieldNames.of(context.schema());
   }
 
-  /** Returns the conjunction of the array {@code filters}. */
+  /** Returns the conjunction of the array {@code filters}, without those of {@link WeekHours}. */
   static Filter parseFilters(RequestValue filters, RequestContext context) {
-    return new Filter.All(new FilterParser(context).parseOperands(filters, 0));
+    FilterParser parser = new FilterParser(context);
+    return new Filter.All(
+        filters.mapElements(filter -> filter).stream()
+            .filter(filter -> !WeekHoursCodec.isTimeFilter(filter))
+            .map(filter -> parser.parseFilter(filter, 1))
+            .toList());
   }
 
   /**
@@ -75,13 +82,22 @@ public final class FilterParser {
     boolean isMembership = operator == Operator.IN || operator == Operator.NOT_IN;
     Filter leaf;
     if (key instanceof DimensionKey(Dimension dimension) && dimension.isNumeric()) {
-      if (!isMembership) {
+      if (!isMembership && operator != Operator.BETWEEN) {
         throw filter
             .getField("op")
             .createMismatchError(
-                "in or not_in for the integer dimension " + dimension.getFieldName());
+                "in, not_in or between for the integer dimension " + dimension.getFieldName());
       }
-      leaf = new Filter.IdIn(dimension, parseValues(filter, value -> value.asInteger(0)));
+      List<Long> ids = parseValues(filter, value -> value.asInteger(0));
+      if (!isMembership) {
+        checkBounds(filter, ids);
+        return new Filter.IdBetween(dimension, ids.getFirst(), ids.getLast());
+      }
+      leaf = new Filter.IdIn(dimension, ids);
+    } else if (operator == Operator.BETWEEN) {
+      throw filter
+          .getField("op")
+          .createMismatchError("an operator for the string dimension " + key.getFieldName());
     } else if (key == DerivedKey.TYPE && isMembership && !ignoresCase) {
       leaf = new Filter.TypeIn(parseValues(filter, value -> value.asChoice(names.getEventTypes())));
     } else {
@@ -104,7 +120,9 @@ public final class FilterParser {
         switch (operator) {
           case IN, NOT_IN -> new Filter.TextIn(dimension, texts);
           case STARTS_WITH -> new Filter.StartsWith(dimension, texts);
+          case ENDS_WITH -> new Filter.EndsWith(dimension, texts);
           case CONTAINS -> new Filter.Contains(dimension, texts);
+          case BETWEEN -> throw new IllegalArgumentException("operator=between takes integers");
         };
     Filter.TextLeaf leaf = ignoresCase ? new Filter.IgnoreCase(exactLeaf) : exactLeaf;
     if (key == DerivedKey.TYPE) {
@@ -135,18 +153,34 @@ public final class FilterParser {
   private List<String> parsePatterns(RequestValue filter) {
     List<String> patterns = parseValues(filter, RequestValue::asText);
     patternCount += patterns.size();
-    checkLimit(patternCount, QueryLimits.MAX_FILTER_PATTERNS, "starts_with and contains values");
+    checkLimit(
+        patternCount,
+        QueryLimits.MAX_FILTER_PATTERNS,
+        "starts_with, ends_with and contains values");
     return patterns;
   }
 
   private <T> List<T> parseValues(RequestValue filter, Function<RequestValue, T> converter) {
+    valueCount += Math.max(1, filter.getField("values").node().size());
+    checkLimit(valueCount, QueryLimits.MAX_FILTER_VALUES, "values");
+    return readValues(filter, converter);
+  }
+
+  /** Throws unless values are the lower and the upper bound of {@code between}. */
+  static void checkBounds(RequestValue filter, List<Long> values) {
+    if (values.size() != 2 || values.getFirst() > values.getLast()) {
+      throw filter
+          .getField("values")
+          .createMismatchError("a lower and an upper bound, in that order");
+    }
+  }
+
+  static <T> List<T> readValues(RequestValue filter, Function<RequestValue, T> converter) {
     RequestValue values = filter.getField("values");
     RequestValue value = filter.getField("value");
     if (values.isPresent() == value.isPresent()) {
       throw filter.createMismatchError("exactly one of the fields 'values' and 'value'");
     }
-    valueCount += Math.max(1, values.node().size());
-    checkLimit(valueCount, QueryLimits.MAX_FILTER_VALUES, "values");
     return value.isPresent() ? List.of(converter.apply(value)) : values.mapElements(converter);
   }
 

@@ -5,13 +5,16 @@ import com.caravel.adrollup.model.event.Amount;
 import com.caravel.adrollup.model.event.Measure;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.lang.ref.WeakReference;
 import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,9 +63,13 @@ public final class Metric implements ReportField, Comparable<Metric> {
       Comparator.<Metric>comparingInt(metric -> metric.rank).thenComparing(Metric::getFieldName);
   private static final Map<Definition, Metric> DECLARED = new ConcurrentHashMap<>();
 
+  /** The formulas and distinct counts that are in use. Requests can define any number. */
+  private static final Map<Definition, WeakReference<Metric>> DEFINED = new WeakHashMap<>();
+
   /**
    * The JSON form of a declared metric.
    *
+   * @param formula a formula's text, or the key of a distinct count
    * @param operands a ratio's numerator and denominator, or the metrics that formula names
    */
   private record Definition(
@@ -121,9 +128,27 @@ public final class Metric implements ReportField, Comparable<Metric> {
    */
   public static Metric ofFormula(String name, String text, Function<String, Metric> resolver) {
     Formula formula = FormulaParser.parseFormula(text, resolver);
-    return DECLARED.computeIfAbsent(
+    return internDefined(
         new Definition(name, null, false, text, formula.streamOperands().distinct().toList()),
-        definition -> new Metric(Integer.MAX_VALUE, definition, formula));
+        formula);
+  }
+
+  private static synchronized Metric internDefined(
+      Definition definition, @Nullable Formula formula) {
+    WeakReference<Metric> reference = DEFINED.get(definition);
+    Metric metric = reference == null ? null : reference.get();
+    if (metric == null) {
+      metric = new Metric(Integer.MAX_VALUE, definition, formula);
+      // The entry must have this instance as its key, which lives as long as the metric.
+      DEFINED.remove(definition);
+      DEFINED.put(definition, new WeakReference<>(metric));
+    }
+    return metric;
+  }
+
+  /** Returns the number of distinct values of key. Only a coordinator computes it. */
+  public static Metric ofDistinctCount(String name, GroupKey key) {
+    return internDefined(new Definition(name, null, false, key.getFieldName(), List.of()), null);
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -246,6 +271,26 @@ public final class Metric implements ReportField, Comparable<Metric> {
   /** Computes a metric that is not a ratio from the values of {@link #getSums}. */
   public BigInteger computeInteger(Function<Metric, BigInteger> sumValues) {
     return formula == null ? sumValues.apply(this) : formula.evaluateExactly(sumValues);
+  }
+
+  public boolean isDistinctCount() {
+    return formula == null && !definition.formula().isEmpty();
+  }
+
+  /** Returns the name of the key whose values a distinct count counts. */
+  public String getDistinctKeyName() {
+    return definition.formula();
+  }
+
+  String getFormulaText() {
+    return definition.formula();
+  }
+
+  /** Returns the names of this metric and of all fields that it is computed from. */
+  Stream<String> streamUsedNames() {
+    return Stream.concat(
+        isDistinctCount() ? Stream.of(getDistinctKeyName()) : Stream.of(getFieldName()),
+        definition.operands().stream().flatMap(Metric::streamUsedNames));
   }
 
   Formula getFormula() {

@@ -23,5 +23,14 @@ public final class QueryLimits {
   /** The length of a comparison range that is grouped by time. */
   public static final int MAX_SHIFTED_DAYS = 4_000;
 
+  /** The longest range with a filter on the hour or weekday, which divides every day. */
+  public static final int MAX_DIVIDED_DAYS = 4_000;
+
+  /** The longest range by minutes. Each shard lists every bucket. */
+  public static final int MAX_MINUTE_DAYS = 93;
+
+  public static final int MAX_SUBTOTALS = 32;
+  public static final int MAX_DEFINED_METRICS = 64;
+
   private QueryLimits() {}
 }

@@ -25,7 +25,8 @@ public record ReportOptions(
     int offset,
     boolean rowCount,
     boolean names,
-    boolean shardsOnly) {
+    boolean shardsOnly,
+    ReportShape shape) {
   public static final ReportOptions DEFAULT =
       new ReportOptions(CompletenessRequirement.NONE, false, null, false);
 
@@ -38,6 +39,30 @@ public record ReportOptions(
     advertisers = List.copyOf(advertisers);
   }
 
+  /** Creates the options of a report without a shape. */
+  public ReportOptions(
+      CompletenessRequirement requirement,
+      boolean totals,
+      @Nullable TimeRange comparisonRange,
+      boolean integersAsStrings,
+      List<Long> advertisers,
+      int offset,
+      boolean rowCount,
+      boolean names,
+      boolean shardsOnly) {
+    this(
+        requirement,
+        totals,
+        comparisonRange,
+        integersAsStrings,
+        advertisers,
+        offset,
+        rowCount,
+        names,
+        shardsOnly,
+        ReportShape.NONE);
+  }
+
   public ReportOptions(
       CompletenessRequirement requirement,
       boolean totals,
@@ -45,5 +70,19 @@ public record ReportOptions(
       boolean integersAsStrings) {
     this(
         requirement, totals, comparisonRange, integersAsStrings, List.of(), 0, false, false, false);
+  }
+
+  public ReportOptions withShape(ReportShape newShape) {
+    return new ReportOptions(
+        requirement,
+        totals,
+        comparisonRange,
+        integersAsStrings,
+        advertisers,
+        offset,
+        rowCount,
+        names,
+        shardsOnly,
+        newShape);
   }
 }

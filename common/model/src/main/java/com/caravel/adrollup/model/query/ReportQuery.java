@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *     the ranges, and can exclude some of their events
  * @param groupBy distinct keys, with at most one {@link TimeGrain} that is not cyclic. Without keys
  *     the result has one row, of zeros if nothing matches.
+ * @param hours selects events by their own local time, before any {@code shift}
  * @param metrics the output metrics; {@code having} and {@code orderBy} may name others
  * @param having conditions that must all hold
  * @param orderBy the requested order; {@link #getTotalOrder} adds the tie-breakers
@@ -46,6 +47,7 @@ public record ReportQuery(
     Map<Long, List<CurrencyPeriod>> currencyPeriods,
     List<GroupKey> groupBy,
     Filter filter,
+    WeekHours hours,
     List<Metric> metrics,
     List<MetricCondition> having,
     List<SortKey> orderBy,
@@ -79,6 +81,7 @@ public record ReportQuery(
         .currencyPeriods(currencyPeriods)
         .groupBy(groupBy)
         .filter(filter)
+        .hours(hours)
         .metrics(metrics)
         .having(having)
         .orderBy(orderBy)
@@ -107,11 +110,53 @@ public record ReportQuery(
         : CurrencyPeriod.findPeriod(periods, timeMs).currency();
   }
 
-  /** Returns whether an event is in an excluded one of {@code currencyPeriods}. */
+  /** Returns whether an event is outside {@code hours}, or in an excluded currency period. */
   public boolean excludesEvent(long eventAdvertiser, long timeMs) {
+    if (!hours.containsTime(timeMs, timeZone)) {
+      return true;
+    }
     List<CurrencyPeriod> periods =
         currencyPeriods.isEmpty() ? null : currencyPeriods.get(eventAdvertiser);
     return periods != null && CurrencyPeriod.findPeriod(periods, timeMs).excluded();
+  }
+
+  /**
+   * Returns the parts of range that {@code hours} selects and that {@code shift} keeps, in order.
+   */
+  public List<TimeRange> listSelectedRanges(TimeRange range) {
+    List<TimeRange> ranges =
+        shift == null ? List.of(range) : new ShiftedRange(this).listMatchedRanges(range);
+    return hours.isAll()
+        ? ranges
+        : ranges.stream().flatMap(part -> hours.listRanges(part, timeZone).stream()).toList();
+  }
+
+  /** Returns the query for all groups of some of its keys, in its order, without a shape. */
+  public ReportQuery selectGrouping(List<GroupKey> keys) {
+    return toBuilder()
+        .groupBy(keys)
+        .having(List.of())
+        .orderBy(
+            keys.isEmpty()
+                ? List.of()
+                : orderBy.stream()
+                    .filter(
+                        sortKey ->
+                            sortKey.field() instanceof Metric || keys.contains(sortKey.field()))
+                    .toList())
+        .limit(NO_LIMIT)
+        .options(options.withShape(ReportShape.NONE))
+        .build();
+  }
+
+  /** Returns the distinct counts in {@code metrics}, {@code having} and {@code orderBy}. */
+  public List<Metric> listDistinctCounts() {
+    return streamMetrics().filter(Metric::isDistinctCount).distinct().sorted().toList();
+  }
+
+  /** Returns whether the coordinator combines several queries' groups into the rows. */
+  public boolean isComposite() {
+    return !options.shape().isEmpty() || streamMetrics().anyMatch(Metric::isDistinctCount);
   }
 
   /** Returns this query with a limit that also covers the rows that its offset skips. */
@@ -147,10 +192,14 @@ public record ReportQuery(
     return dimensions;
   }
 
-  /** Returns whether the query groups by, filters on or computes a declared field. */
+  /**
+   * Returns whether the query groups by, filters on or sums a declared field, or selects by a
+   * formula.
+   */
   public boolean usesDeclaredFields() {
     return getRequiredDimensions().stream().anyMatch(Dimension::isDeclared)
-        || streamMetrics().anyMatch(Metric::isDeclared)
+        || getRequiredSums().stream().anyMatch(Metric::isDeclared)
+        || selectsByFormula()
         || filter.getEventTypes().stream().anyMatch(EventType::isDeclared);
   }
 
@@ -162,7 +211,8 @@ public record ReportQuery(
     Set<String> names = new HashSet<>();
     getRequiredDimensions().forEach(dimension -> names.add(dimension.getFieldName()));
     Stream.concat(streamMetrics(), getRequiredSums().stream())
-        .forEach(metric -> names.add(metric.getFieldName()));
+        .flatMap(Metric::streamUsedNames)
+        .forEach(names::add);
     Set<EventType> types = filter.getEventTypes();
     return schema.fields().stream()
         .filter(

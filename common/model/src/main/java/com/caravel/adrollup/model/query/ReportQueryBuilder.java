@@ -19,6 +19,7 @@ public final class ReportQueryBuilder {
   private Map<Long, List<CurrencyPeriod>> currencyPeriods = Map.of();
   private List<GroupKey> groupBy = List.of();
   private Filter filter = Filter.matchAll();
+  private WeekHours hours = WeekHours.ALL;
   private List<Metric> metrics = Metric.SUMS;
   private List<MetricCondition> having = List.of();
   private List<SortKey> orderBy = List.of();
@@ -100,6 +101,11 @@ public final class ReportQueryBuilder {
     return this;
   }
 
+  public ReportQueryBuilder hours(WeekHours hours) {
+    this.hours = hours;
+    return this;
+  }
+
   public ReportQueryBuilder options(ReportOptions options) {
     this.options = options;
     return this;
@@ -122,6 +128,7 @@ public final class ReportQueryBuilder {
         currencyPeriods,
         groupBy,
         filter,
+        hours,
         metrics,
         having,
         orderBy,

@@ -49,7 +49,9 @@ public final class ReportQueryParser {
           "offset",
           "row_count",
           "names",
-          "week_start");
+          "week_start",
+          "subtotals",
+          "limit_per");
   private static final Map<String, DayOfWeek> WEEKDAYS =
       FieldNames.indexByName(
           List.of(DayOfWeek.values()), day -> day.name().toLowerCase(Locale.ROOT));
@@ -86,6 +88,7 @@ public final class ReportQueryParser {
     ReportQuery selection = parseSelection(request, REPORT_FIELDS, context);
     FieldNames names = FieldNames.of(context.schema());
     List<GroupKey> groupBy = parseGroupBy(request.getField("group_by"), names);
+    RequestMetrics metrics = new RequestMetrics(context.schema());
     RequestValue limit = request.getField("limit");
     RequestValue offset = request.getField("offset");
     RequestValue sourceField = request.getField("source");
@@ -94,9 +97,9 @@ public final class ReportQueryParser {
         selection.toBuilder()
             .groupBy(groupBy)
             .weekStart(parseWeekStart(request.getField("week_start")))
-            .metrics(parseMetrics(request.getField("metrics"), names))
-            .having(parseHaving(request.getField("having"), names))
-            .orderBy(parseOrderBy(request.getField("order_by"), groupBy, names))
+            .metrics(parseMetrics(request.getField("metrics"), metrics))
+            .having(parseHaving(request.getField("having"), metrics))
+            .orderBy(parseOrderBy(request.getField("order_by"), groupBy, metrics))
             .limit(
                 limit.isPresent()
                     ? Math.clamp(limit.asInteger(1), 1, ReportQuery.NO_LIMIT)
@@ -112,8 +115,17 @@ public final class ReportQueryParser {
                     offset.isPresent() ? offset.asInteger(0, Integer.MAX_VALUE) : 0,
                     request.getField("row_count").asFlag(),
                     request.getField("names").asFlag(),
-                    source == Source.SHARDS))
+                    source == Source.SHARDS,
+                    ReportShapeCodec.parseShape(request, groupBy)))
             .build();
+    ReportShapeCodec.checkMetrics(request, query);
+    if (groupBy.contains(TimeGrain.MINUTE)) {
+      checkDayCount(request, query, QueryLimits.MAX_MINUTE_DAYS, "'group_by' has minute");
+    }
+    if (!query.hours().isAll()) {
+      checkDayCount(
+          request, query, QueryLimits.MAX_DIVIDED_DAYS, "a filter has hour_of_day or day_of_week");
+    }
     return groupBy.contains(DerivedKey.CURRENCY)
         ? CurrencyResolver.addCurrencies(query, context)
         : query;
@@ -178,6 +190,7 @@ public final class ReportQueryParser {
         .advertiser(advertisers.size() == 1 ? advertisers.getFirst() : null)
         .timeZone(zone)
         .filter(filter)
+        .hours(WeekHoursCodec.parseHours(request.getField("filters")))
         .currencyPeriods(filtered.currencyPeriods())
         .schema(context.schema())
         .options(
@@ -247,13 +260,13 @@ public final class ReportQueryParser {
     return keys;
   }
 
-  private static List<Metric> parseMetrics(RequestValue metrics, FieldNames names) {
-    List<Metric> parsedMetrics = metrics.mapElements(metric -> metric.asChoice(names.getMetrics()));
+  private static List<Metric> parseMetrics(RequestValue metrics, RequestMetrics names) {
+    List<Metric> parsedMetrics = metrics.mapElements(names::parseMetric);
     checkDistinct(metrics, parsedMetrics);
     return parsedMetrics.isEmpty() ? Metric.SUMS : parsedMetrics;
   }
 
-  private static List<MetricCondition> parseHaving(RequestValue having, FieldNames names) {
+  private static List<MetricCondition> parseHaving(RequestValue having, RequestMetrics names) {
     if (having.node().size() > QueryLimits.MAX_HAVING_CONDITIONS) {
       throw having.createMismatchError(
           "at most " + QueryLimits.MAX_HAVING_CONDITIONS + " conditions");
@@ -261,27 +274,28 @@ public final class ReportQueryParser {
     return having.mapElements(condition -> parseCondition(condition, names));
   }
 
-  private static MetricCondition parseCondition(RequestValue condition, FieldNames names) {
+  private static MetricCondition parseCondition(RequestValue condition, RequestMetrics names) {
     String metricField = condition.getField("field").isPresent() ? "field" : "metric";
     condition.checkFields(List.of(metricField, "op", "value"));
     return new MetricCondition(
-        condition.getField(metricField).asChoice(names.getMetrics()),
+        names.parseMetric(condition.getField(metricField)),
         condition.getField("op").asChoice(OPERATORS),
         condition.getField("value").asDecimal());
   }
 
   private static List<SortKey> parseOrderBy(
-      RequestValue orderBy, List<GroupKey> groupBy, FieldNames names) {
+      RequestValue orderBy, List<GroupKey> groupBy, RequestMetrics names) {
     Map<String, ReportField> fields = new LinkedHashMap<>();
     groupBy.forEach(key -> fields.put(key.getFieldName(), key));
-    fields.putAll(names.getMetrics());
+    fields.putAll(names.getMetricsByName());
     List<SortKey> sortKeys =
         orderBy.mapElements(
             sortKey -> {
               sortKey.checkFields(List.of("field", "direction"));
               RequestValue direction = sortKey.getField("direction");
+              RequestValue field = sortKey.getField("field");
               return new SortKey(
-                  sortKey.getField("field").asChoice(fields),
+                  field.node().isObject() ? names.parseMetric(field) : field.asChoice(fields),
                   direction.isPresent() && direction.asChoice(DESCENDING_BY_DIRECTION));
             });
     // A later key on the same field cannot change the order.
@@ -344,6 +358,20 @@ public final class ReportQueryParser {
       throw compare.createMismatchError("\"previous_period\" or an object with 'from' and 'to'");
     }
     return new TimeRange(query.fromMs(), query.toMs()).getPreviousPeriod(query.timeZone());
+  }
+
+  /** Throws if the range or the comparison range of query is longer than maxDayCount. */
+  private static void checkDayCount(
+      RequestValue request, ReportQuery query, int maxDayCount, String reason) {
+    long maxLengthMs = Duration.ofDays(maxDayCount).toMillis();
+    TimeRange other = query.options().comparisonRange();
+    boolean isOtherLonger = other != null && other.toMs() - other.fromMs() > maxLengthMs;
+    if (isOtherLonger || query.toMs() - query.fromMs() > maxLengthMs) {
+      throw request
+          .getField(isOtherLonger ? "compare" : "to")
+          .createMismatchError(
+              "a range of at most %d days, because %s".formatted(maxDayCount, reason));
+    }
   }
 
   private static void checkDistinct(RequestValue array, List<?> elements) {

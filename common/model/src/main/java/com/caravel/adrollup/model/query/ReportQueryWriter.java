@@ -25,12 +25,16 @@ public final class ReportQueryWriter {
     }
     writeNames(query.groupBy(), request.putArray("group_by"));
     writeFilters(query.filter().getConjuncts(), query.schema(), request.putArray("filters"));
-    writeNames(query.metrics(), request.putArray("metrics"));
+    WeekHoursCodec.writeHours(query.hours(), request.withArrayProperty("filters"));
+    ArrayNode metrics = request.putArray("metrics");
+    query
+        .metrics()
+        .forEach(metric -> metrics.add(RequestMetrics.writeMetric(metric, query.schema())));
     for (MetricCondition condition : query.having()) {
       request
           .withArrayProperty("having")
           .addObject()
-          .put("metric", condition.metric().getFieldName())
+          .<ObjectNode>set("metric", RequestMetrics.writeMetric(condition.metric(), query.schema()))
           .put("op", condition.operator().getOperatorName())
           .put("value", condition.value().toString());
     }
@@ -38,7 +42,11 @@ public final class ReportQueryWriter {
       request
           .withArrayProperty("order_by")
           .addObject()
-          .put("field", sortKey.field().getFieldName())
+          .<ObjectNode>set(
+              "field",
+              sortKey.field() instanceof Metric metric
+                  ? RequestMetrics.writeMetric(metric, query.schema())
+                  : request.textNode(sortKey.field().getFieldName()))
           .put("direction", sortKey.descending() ? "desc" : "asc");
     }
     if (query.hasLimit()) {
@@ -56,6 +64,7 @@ public final class ReportQueryWriter {
   private static void writeOptions(ReportOptions options, ObjectNode request) {
     writeFlag("require_complete", options.requirement().requireComplete(), request);
     writeFlag("require_closed", options.requirement().requireClosed(), request);
+    ReportShapeCodec.writeShape(options.shape(), request);
     writeFlag("totals", options.totals(), request);
     writeFlag("row_count", options.rowCount(), request);
     writeFlag("names", options.names(), request);
@@ -97,7 +106,7 @@ public final class ReportQueryWriter {
     }
   }
 
-  private static void writeNames(List<? extends ReportField> fields, ArrayNode target) {
+  static void writeNames(List<? extends ReportField> fields, ArrayNode target) {
     fields.forEach(field -> target.add(field.getFieldName()));
   }
 
@@ -119,6 +128,8 @@ public final class ReportQueryWriter {
       case Filter.IgnoreCase(Filter.TextLeaf operand) ->
           writeFilter(operand, schema, target.put("ignore_case", true));
       case Filter.StartsWith leaf -> writeLeaf(leaf, "starts_with", target);
+      case Filter.EndsWith leaf -> writeLeaf(leaf, "ends_with", target);
+      case Filter.IdBetween leaf -> writeLeaf(leaf, "between", target);
       case Filter.Contains leaf -> writeLeaf(leaf, "contains", target);
       case Filter.Leaf leaf -> writeLeaf(leaf, "in", target);
     }
@@ -132,6 +143,7 @@ public final class ReportQueryWriter {
             .putArray("values");
     switch (leaf) {
       case Filter.IdIn ids -> ids.values().forEach(values::add);
+      case Filter.IdBetween bounds -> values.add(bounds.min()).add(bounds.max());
       case Filter.TextLeaf texts -> texts.values().forEach(values::add);
     }
   }

@@ -9,6 +9,9 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,9 @@ final class RequestTimes {
   private static final int DATE_LENGTH = "2027-01-01".length();
   private static final Pattern RELATIVE_DATE = Pattern.compile("today(?:([-+]\\d{1,5})d)?");
 
+  private static final Pattern RELATIVE_TIME = Pattern.compile("now(?:([-+]\\d{1,5})([smhd]))?");
+  private static final Map<String, TimeUnit> UNITS =
+      Map.of("s", TimeUnit.SECONDS, "m", TimeUnit.MINUTES, "h", TimeUnit.HOURS, "d", TimeUnit.DAYS);
   private static final Pattern LOCAL_TIME = Pattern.compile("[-\\d]{10}[Tt ][:.\\d]+");
 
   private RequestTimes() {}
@@ -43,6 +49,14 @@ final class RequestTimes {
     if (nowMs != null && relativeDate.matches()) {
       int dayCount = relativeDate.group(1) == null ? 0 : Integer.parseInt(relativeDate.group(1));
       return zone.getStartMs(zone.toOffsetTime(nowMs).toLocalDate().plusDays(dayCount));
+    }
+    Matcher relativeTime = RELATIVE_TIME.matcher(value.node().asText());
+    if (nowMs != null && relativeTime.matches()) {
+      return relativeTime.group(1) == null
+          ? nowMs
+          : nowMs
+              + Objects.requireNonNull(UNITS.get(relativeTime.group(2)))
+                  .toMillis(Long.parseLong(relativeTime.group(1)));
     }
     return Math.min(MAX_TIME_MS, parseInstant(value, zone).minusNanos(1).toEpochMilli() + 1);
   }

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class ResolvedQueryCodec {
   private static final String FIELD = "resolved";
 
-  /** A bucket starts at most a quarter before the range. */
-  private static final long ZONE_MARGIN_MS = Duration.ofDays(100).toMillis();
+  /** A bucket starts at most a year before the range. */
+  private static final long ZONE_MARGIN_MS = Duration.ofDays(370).toMillis();
 
   private record Resolution(
       ZoneOffsets zone,

@@ -48,8 +48,9 @@ public final class ShiftedRange {
     zone = query.timeZone();
     shift = Objects.requireNonNull(query.shift());
     List<TimeGrain> grains = query.getTimeGrains();
-    groupsByHours = grains.stream().anyMatch(grain -> grain.getUnit() == ChronoUnit.HOURS);
-    groupsByMonthsOnly = List.of(TimeGrain.MONTH, TimeGrain.QUARTER).containsAll(grains);
+    groupsByHours = grains.stream().anyMatch(TimeGrain::dividesDays);
+    groupsByMonthsOnly =
+        List.of(TimeGrain.MONTH, TimeGrain.QUARTER, TimeGrain.YEAR).containsAll(grains);
   }
 
   /** Returns the maximal parts of {@code range} that have a counterpart, in order. */

@@ -44,7 +44,7 @@ public final class TimeBuckets {
     this.weekStart = query.weekStart();
     this.grains =
         query.getTimeGrains().stream()
-            .sorted(Comparator.comparing(grain -> grain.getUnit().getDuration()))
+            .sorted(Comparator.comparing(TimeGrain::getDuration))
             .toList();
     this.shiftedRange = query.shift() == null ? null : new ShiftedRange(query);
   }
@@ -116,7 +116,8 @@ public final class TimeBuckets {
     return switch (grain) {
       case HOUR_OF_DAY -> Math.floorMod(key, HOURS_PER_DAY);
       case DAY_OF_WEEK -> Math.floorMod(key, CYCLIC_KEY_COUNT) / HOURS_PER_DAY;
-      case HOUR, DAY, WEEK, MONTH, QUARTER -> Math.floorDiv(key, CYCLIC_KEY_COUNT);
+      case MINUTE, QUARTER_HOUR, HOUR, DAY, WEEK, MONTH, QUARTER, YEAR ->
+          Math.floorDiv(key, CYCLIC_KEY_COUNT);
     };
   }
 
@@ -133,7 +134,7 @@ public final class TimeBuckets {
     TimeGrain grain = grains.getFirst();
     LocalDateTime start = truncateTime(LocalDateTime.ofInstant(instant, offset), grain);
     long startMs = start.toInstant(offset).toEpochMilli();
-    long endMs = start.plus(1, grain.getUnit()).toInstant(offset).toEpochMilli();
+    long endMs = grain.addLength(start).toInstant(offset).toEpochMilli();
     ZoneOffsetTransition previous = rules.previousTransition(instant.plusMillis(1));
     if (previous != null) {
       startMs = Math.max(startMs, previous.getInstant().toEpochMilli());
@@ -146,8 +147,8 @@ public final class TimeBuckets {
     for (TimeGrain keyGrain : grains) {
       long value =
           switch (keyGrain) {
-            case HOUR -> startMs;
-            case DAY, WEEK, MONTH, QUARTER -> zone.getStartMs(truncateTime(start, keyGrain));
+            case MINUTE, QUARTER_HOUR, HOUR -> startMs;
+            case DAY, WEEK, MONTH, QUARTER, YEAR -> zone.getStartMs(truncateTime(start, keyGrain));
             case DAY_OF_WEEK -> start.getDayOfWeek().getValue();
             case HOUR_OF_DAY -> start.getHour();
           };
@@ -165,12 +166,15 @@ public final class TimeBuckets {
 
   private LocalDateTime truncateTime(LocalDateTime time, TimeGrain grain) {
     return switch (grain) {
+      case MINUTE -> time.truncatedTo(ChronoUnit.MINUTES);
+      case QUARTER_HOUR -> time.truncatedTo(ChronoUnit.MINUTES).minusMinutes(time.getMinute() % 15);
       case HOUR, HOUR_OF_DAY -> time.truncatedTo(ChronoUnit.HOURS);
       case DAY, DAY_OF_WEEK -> time.truncatedTo(ChronoUnit.DAYS);
       case WEEK ->
           time.toLocalDate().with(TemporalAdjusters.previousOrSame(weekStart)).atStartOfDay();
       case MONTH -> time.toLocalDate().withDayOfMonth(1).atStartOfDay();
       case QUARTER -> time.toLocalDate().with(IsoFields.DAY_OF_QUARTER, 1).atStartOfDay();
+      case YEAR -> time.toLocalDate().withDayOfYear(1).atStartOfDay();
     };
   }
 }

@@ -93,7 +93,7 @@ class ReportQueryParserTest {
           "order_by": [{"field": "os"}]|'order_by[0].field' is "os"
           "limit": 0|'limit' is 0
           "min_watermark": "2027-01-01T00:00:00"|RFC 3339
-          "filters": [{"dimension": "creative", "op": "contains", "value": "1"}]|in or not_in
+          "filters": [{"dimension": "creative", "op": "contains", "value": "1"}]|in, not_in or between
           "filters": [{"dimension": "os", "op": "in"}]|'values'
           "filters": [{"dimension": "os", "op": "in", "values": [null]}]|'filters[0].values[0]' is null
           "filters": [{"dimension": "os", "op": "in", "value": "\\ud800"}]|unpaired surrogates

@@ -75,36 +75,35 @@ final class EventFields {
 
   /** Returns the conjunction of an array of filters, which may be missing. */
   static Predicate<Event> parseConjunction(
-      JsonNode filters, Map<Long, String> currencies, Schema schema) {
+      JsonNode filters, Function<String, Function<Event, Object>> accessors, Schema schema) {
     return filters
         .valueStream()
-        .map(operand -> parseFilter(operand, currencies, schema))
+        .map(operand -> parseFilter(operand, accessors, schema))
         .reduce(Predicate::and)
         .orElse(_ -> true);
   }
 
   private static Predicate<Event> parseFilter(
-      JsonNode filter, Map<Long, String> currencies, Schema schema) {
+      JsonNode filter, Function<String, Function<Event, Object>> accessors, Schema schema) {
     if (filter.has("all")) {
-      return parseConjunction(filter.get("all"), currencies, schema);
+      return parseConjunction(filter.get("all"), accessors, schema);
     }
     if (filter.has("any")) {
       return filter
           .get("any")
           .valueStream()
-          .map(operand -> parseFilter(operand, currencies, schema))
+          .map(operand -> parseFilter(operand, accessors, schema))
           .reduce(_ -> false, Predicate::or);
     }
     if (filter.has("not")) {
-      return parseFilter(filter.get("not"), currencies, schema).negate();
+      return parseFilter(filter.get("not"), accessors, schema).negate();
     }
     String dimension = filter.required("dimension").asText();
     boolean ignoresCase = filter.path("ignore_case").asBoolean();
     UnaryOperator<Object> normalizer =
         value ->
             ignoresCase && value instanceof String text ? text.toUpperCase(Locale.ROOT) : value;
-    Function<Event, Object> accessor =
-        getAccessor(dimension, currencies, schema).andThen(normalizer);
+    Function<Event, Object> accessor = accessors.apply(dimension).andThen(normalizer);
     Set<Object> values =
         filter
             .required("values")
@@ -118,6 +117,12 @@ final class EventFields {
       case "not_in" -> event -> !values.contains(accessor.apply(event));
       case "starts_with" ->
           event -> texts.stream().anyMatch(((String) accessor.apply(event))::startsWith);
+      case "between" ->
+          event ->
+              (Long) accessor.apply(event) >= filter.at("/values/0").asLong()
+                  && (Long) accessor.apply(event) <= filter.at("/values/1").asLong();
+      case "ends_with" ->
+          event -> texts.stream().anyMatch(((String) accessor.apply(event))::endsWith);
       case "contains" ->
           event -> texts.stream().anyMatch(((String) accessor.apply(event))::contains);
       default -> throw new IllegalArgumentException("Unknown op in filter=" + filter);

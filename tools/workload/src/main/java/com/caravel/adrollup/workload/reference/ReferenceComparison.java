@@ -76,7 +76,7 @@ public final class ReferenceComparison {
     }
     LocalDateTime wallTime = time.toLocalDateTime().plus(amount, unit);
     if (!wallTime.minus(amount, unit).equals(time.toLocalDateTime())) {
-      return Set.of("month", "quarter").containsAll(timeKeys)
+      return Set.of("month", "quarter", "year").containsAll(timeKeys)
           ? wallTime.with(LocalTime.MAX).atZone(zone)
           : null;
     }
@@ -86,6 +86,8 @@ public final class ReferenceComparison {
       ZonedDateTime sameDay =
           afterGap.toLocalDate().equals(wallTime.toLocalDate()) ? afterGap : afterGap.minusNanos(1);
       return timeKeys.contains("hour")
+              || timeKeys.contains("minute")
+              || timeKeys.contains("quarter_hour")
               || timeKeys.contains("hour_of_day")
               || !sameDay.toLocalDate().equals(wallTime.toLocalDate())
           ? null

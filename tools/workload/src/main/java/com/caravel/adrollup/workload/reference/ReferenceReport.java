@@ -67,14 +67,23 @@ public final class ReferenceReport {
     toMs = parseTimeMs(request.required("to"));
     List<Long> advertisers =
         request.path("advertiser").valueStream().map(JsonNode::asLong).toList();
-    filter =
-        EventFields.parseConjunction(request.path("filters"), currencies, schema)
-            .and(event -> advertisers.isEmpty() || advertisers.contains(event.advertiser()));
-    keyNames = getKeyNames(request);
-    metricNames = getMetricNames(request);
     ZoneId zone = ZoneId.of(request.path("time_zone").asText("UTC"));
     DayOfWeek weekStart =
         DayOfWeek.valueOf(request.path("week_start").asText("monday").toUpperCase(Locale.ROOT));
+    filter =
+        EventFields.parseConjunction(
+                request.path("filters"),
+                name -> {
+                  if (!TimeKey.isTimeKey(name)) {
+                    return EventFields.getAccessor(name, currencies, schema);
+                  }
+                  TimeKey timeKey = new TimeKey(name, zone, weekStart);
+                  return event -> timeKey.getValue(event.eventTimeMs());
+                },
+                schema)
+            .and(event -> advertisers.isEmpty() || advertisers.contains(event.advertiser()));
+    keyNames = getKeyNames(request);
+    metricNames = getMetricNames(request);
     for (String name : keyNames) {
       if (TimeKey.isTimeKey(name)) {
         TimeKey timeKey = new TimeKey(name, zone, weekStart);

@@ -12,7 +12,8 @@ import java.util.Set;
 /** Computes the value of a time key in group_by. Not thread-safe. */
 final class TimeKey {
   /** The keys whose value is the first instant of a bucket. */
-  static final Set<String> BUCKET_NAMES = Set.of("hour", "day", "week", "month", "quarter");
+  static final Set<String> BUCKET_NAMES =
+      Set.of("minute", "quarter_hour", "hour", "day", "week", "month", "quarter", "year");
 
   private final String name;
   private final ZoneId zone;
@@ -45,6 +46,10 @@ final class TimeKey {
     OffsetDateTime time = OffsetDateTime.ofInstant(instant, zone);
     LocalDate date = time.toLocalDate();
     return switch (name) {
+      case "minute" -> time.truncatedTo(ChronoUnit.MINUTES);
+      case "quarter_hour" ->
+          time.truncatedTo(ChronoUnit.HOURS).plusMinutes(time.getMinute() / 15 * 15L);
+      case "year" -> LocalDate.of(date.getYear(), 1, 1).atStartOfDay(zone).toOffsetDateTime();
       case "hour" -> getHourStart(time);
       case "day" -> date.atStartOfDay(zone).toOffsetDateTime();
       case "week" ->

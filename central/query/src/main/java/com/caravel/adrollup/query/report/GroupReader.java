@@ -1,0 +1,100 @@
+package com.caravel.adrollup.query.report;
+
+import com.caravel.adrollup.engine.ShardEngine;
+import com.caravel.adrollup.engine.result.GroupHash;
+import com.caravel.adrollup.engine.result.GroupSelection;
+import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.ScanStats;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.query.session.ClusterSession;
+import com.caravel.adrollup.transport.Futures;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Reads the groups of queries that are not composite, from the snapshots of one session. */
+record GroupReader(ReportComposer composer, ClusterSession session) {
+  /** The rows that all sources together return for one batch. */
+  private static final int BATCH_ROW_COUNT = 1 << 19;
+
+  /** Returns the rows of query, with its comparison, before its offset is applied. */
+  CompletableFuture<PartialResult> fetchRows(ReportQuery query) {
+    return composer.computeRows(query, session);
+  }
+
+  /**
+   * Passes all groups of query, with its comparison, to consumer in at least one batch. Each is a
+   * range of group hashes. One call of consumer runs at a time, on a query thread.
+   */
+  CompletableFuture<ScanStats> forEachBatch(ReportQuery query, Consumer<PartialResult> consumer) {
+    List<ReportQuery> rangeQueries =
+        query.options().comparisonRange() == null
+            ? List.of(query)
+            : List.of(query, ComparisonJoin.createPreviousQuery(query));
+    return Futures.collectAll(
+            rangeQueries.stream()
+                .map(part -> composer.planner().planSources(part, session))
+                .toList())
+        .thenCompose(
+            sources -> {
+              int sourceCount = sources.stream().mapToInt(GroupSources::getSourceCount).sum();
+              int rowCount = Math.ceilDiv(Math.min(BATCH_ROW_COUNT, getMaxRowCount()), sourceCount);
+              Deque<GroupSelection> ranges =
+                  new ArrayDeque<>(
+                      List.of(GroupSelection.ofHashRange(0, GroupHash.LIMIT, rowCount)));
+              return visitRanges(query, sources, ranges, consumer);
+            });
+  }
+
+  /** Returns the most rows that an answer may have. */
+  int getMaxRowCount() {
+    return composer.operation().getMaxRowCount();
+  }
+
+  ShardEngine getEngine() {
+    return composer.engine();
+  }
+
+  private CompletableFuture<ScanStats> visitRanges(
+      ReportQuery query,
+      List<GroupSources> sources,
+      Deque<GroupSelection> ranges,
+      Consumer<PartialResult> consumer) {
+    GroupSelection range = ranges.removeFirst();
+    return Futures.collectAll(
+            sources.stream()
+                .map(source -> composer.operation().gatherGroups(source, range))
+                .toList())
+        .thenCompose(
+            results ->
+                getEngine()
+                    .runTask(
+                        () -> {
+                          long omittedCount =
+                              results.stream()
+                                  .mapToLong(PartialResult::getOmittedGroupCount)
+                                  .max()
+                                  .orElseThrow();
+                          if (omittedCount > 0) {
+                            range.splitRange(omittedCount).reversed().forEach(ranges::addFirst);
+                          } else {
+                            consumer.accept(
+                                results.size() == 1
+                                    ? results.getFirst()
+                                    : ComparisonJoin.joinGroups(
+                                        query, results.getFirst(), results.getLast()));
+                          }
+                          // Every range has the statistics of the whole scan.
+                          return results.stream()
+                              .map(PartialResult::getStats)
+                              .reduce(ScanStats.NONE, ScanStats::plus);
+                        }))
+        .thenCompose(
+            stats ->
+                ranges.isEmpty()
+                    ? CompletableFuture.completedFuture(stats)
+                    : visitRanges(query, sources, ranges, consumer));
+  }
+}
