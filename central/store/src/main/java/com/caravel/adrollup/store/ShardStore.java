@@ -156,6 +156,9 @@ public interface ShardStore {
    */
   CompletableFuture<Integer> rebuildRollups(long fromMs, long toMs);
 
+  /** Returns what the store has gained since the previous call, or since it was opened. */
+  CompletableFuture<FoldSum> takeFoldSum();
+
   /**
    * Durably unites retention with the store's, and returns the union. From then on, folds count the
    * rows that it drops as duplicates, and compaction frees their space in the background. Replicas

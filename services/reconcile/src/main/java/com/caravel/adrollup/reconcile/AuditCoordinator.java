@@ -28,7 +28,8 @@ record AuditCoordinator(
 
   /**
    * Audits the retained batches in folded, and reports those that it cannot read as errors. Unless
-   * full is set, it skips those of earlier audits.
+   * full is set, it skips those of earlier audits, and looks up only the events whose sums do not
+   * agree.
    */
   void auditLogs(Coverage folded, boolean full) throws IOException, InterruptedException {
     Coverage selected = full ? folded : selectUnaudited(folded);
@@ -45,14 +46,17 @@ record AuditCoordinator(
     }
     logs.locateBatches(selected);
     Coverage batches = logs.getRetainedCoverage().intersection(selected);
+    Coverage summed = full || batches.isEmpty() ? Coverage.EMPTY : auditSums(batches);
+    Coverage unsummed = batches.difference(summed);
     List<String> nodeNames = selectNodes();
     Queue<Coverage> results = new ConcurrentLinkedQueue<>();
     run.runInParallel(
         nodeNames,
         name ->
             results.add(
-                auditSlice(name, selectSlice(batches, nodeNames.indexOf(name), nodeNames.size()))));
-    Coverage audited = results.stream().reduce(Coverage.EMPTY, Coverage::union);
+                auditSlice(
+                    name, selectSlice(unsummed, nodeNames.indexOf(name), nodeNames.size()))));
+    Coverage audited = results.stream().reduce(summed, Coverage::union);
     reportUnaudited(batches.difference(audited), "their audit failed");
 
     // Reading the progress again keeps the results of a concurrent run.
@@ -71,6 +75,14 @@ record AuditCoordinator(
             unreachable.isEmpty(),
             new Timestamp(environment.clock().getWallTimeMs()))
         .write(documents);
+  }
+
+  private Coverage auditSums(Coverage batches) throws InterruptedException {
+    TaskState state = new TaskState();
+    new SumAudit(client).auditBatches(batches, state);
+    state.setProgress(1);
+    run.recordAuditStatus(environment.random().nextLong(), state.getStatus());
+    return state.getStatus().batches();
   }
 
   /** An audit records a retired group's batches as deleted, although its nodes may store them. */

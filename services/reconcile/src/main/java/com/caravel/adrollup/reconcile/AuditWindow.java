@@ -164,10 +164,7 @@ final class AuditWindow {
   private void addRows(HashedBatch batch) {
     for (int row = 0; row < batch.bodyHashes.length; row++) {
       timesMs.accept(batch.timesMs[row]);
-      int shardIndex = 0;
-      for (long rangeEnd : rangeEnds) {
-        shardIndex += (batch.routingHashes[row] >>> Integer.SIZE) >= rangeEnd ? 1 : 0;
-      }
+      int shardIndex = BatchSummer.findHashRange(rangeEnds, batch.routingHashes[row]);
       shardProbes
           .get(shardIndex)
           .getOpenList(batch.advertisers[row])

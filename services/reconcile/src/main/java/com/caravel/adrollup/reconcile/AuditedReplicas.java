@@ -7,6 +7,8 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.store.BodyProbes;
+import com.caravel.adrollup.store.FoldSum;
+import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
 import com.caravel.adrollup.transport.Message;
 import java.util.ArrayList;
@@ -131,19 +133,33 @@ final class AuditedReplicas {
     }
   }
 
-  /** Calls the replicas concurrently, and returns the responses by replica. */
+  /** Returns the results of the store's takeFoldSum by replica, without those that fail. */
+  Map<String, FoldSum> takeFoldSums(List<Shard> shards) {
+    return callReplicas(
+        shards.stream().flatMap(shard -> shard.replicas().stream()).toList(),
+        ReconcileProtocol.TAKE_FOLD_SUM,
+        Empty.MESSAGE);
+  }
+
   private <Q, R> Map<String, R> callShard(
       Shard shard, Endpoint<Q, R> endpoint, Message<Q> request) {
+    Map<String, R> responses = callReplicas(shard.replicas(), endpoint, request);
+    StatementGate.checkQuorum(shard, responses::containsKey);
+    return responses;
+  }
+
+  /** Calls replicas concurrently, and returns the responses by replica. */
+  private <Q, R> Map<String, R> callReplicas(
+      List<String> replicas, Endpoint<Q, R> endpoint, Message<Q> request) {
     Map<String, R> responses = new ConcurrentSkipListMap<>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (String replica : shard.replicas()) {
+      for (String replica : replicas) {
         executor.execute(
             () ->
                 callReplica(replica, endpoint, request)
                     .ifPresent(response -> responses.put(replica, response)));
       }
     }
-    StatementGate.checkQuorum(shard, responses::containsKey);
     return responses;
   }
 

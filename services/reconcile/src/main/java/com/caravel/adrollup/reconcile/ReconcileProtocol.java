@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
+import com.caravel.adrollup.store.FoldSum;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Empty;
@@ -69,6 +70,9 @@ final class ReconcileProtocol {
 
   static final Endpoint<DigestRequest, Digests> DIGESTS =
       new Endpoint<>("reconcile.digests", DigestRequest.class, Digests.class, Access.CENTRAL);
+
+  static final Endpoint<Empty, FoldSum> TAKE_FOLD_SUM =
+      new Endpoint<>("reconcile.take_fold_sum", Empty.class, FoldSum.class, Access.CENTRAL);
 
   /** Returns the hashes, among the probes in the payload, of the bodies that the replica lacks. */
   static final Endpoint<CoveredRequest, long[]> FIND_ABSENT =

@@ -73,6 +73,9 @@ final class ReplicaReconciler implements AutoCloseable {
         ReconcileProtocol.AUDIT,
         (_, request) ->
             audits.pollTask(request.body().taskId(), state -> runAudit(request.body(), state)));
+    registerHandler(
+        ReconcileProtocol.TAKE_FOLD_SUM,
+        (_, _) -> replica.getStore().takeFoldSum().thenApply(Message::of));
     registerHandler(ReconcileProtocol.UNION, (_, request) -> uniteBatch(request));
     registerHandler(
         ReconcileProtocol.FIND_ABSENT,

@@ -168,12 +168,19 @@ final class SiteLogs {
   /** Opens a reader of the retained part of batches. A node whose read fails is not used again. */
   LogMerger openReader(Coverage batches) {
     LogMerger reader = new LogMerger(environment, logClient, this::recordFailure);
+    assignBatches(batches).forEach(reader::addRanges);
+    return reader;
+  }
+
+  /** Divides the retained part of batches among the nodes that have it. */
+  Map<String, Coverage> assignBatches(Coverage batches) {
+    Map<String, Coverage> batchesByNode = new LinkedHashMap<>();
     Coverage unassigned = batches;
     for (var entry : inventoriesByNode.entrySet()) {
-      reader.addRanges(entry.getKey(), unassigned.intersection(entry.getValue().stored()));
+      batchesByNode.put(entry.getKey(), unassigned.intersection(entry.getValue().stored()));
       unassigned = unassigned.difference(entry.getValue().stored());
     }
-    return reader;
+    return batchesByNode;
   }
 
   int getFailureCount() {

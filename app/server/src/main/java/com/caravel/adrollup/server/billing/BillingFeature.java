@@ -12,6 +12,7 @@ import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.reconcile.BatchSummer;
 import com.caravel.adrollup.reconcile.OpenVoids;
 import com.caravel.adrollup.reconcile.ReconcileSettings;
 import com.caravel.adrollup.reconcile.Reconciler;
@@ -30,7 +31,7 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.util.List;
 
-/** Adds reconciliation to central nodes. */
+/** Adds reconciliation to central nodes, and the sums of its log audit to site nodes. */
 public final class BillingFeature implements Feature {
   private static final long RETRY_AFTER_MS = 2_000;
 
@@ -42,6 +43,7 @@ public final class BillingFeature implements Feature {
   @Override
   public void install(NodeContext node) throws IOException {
     if (node.getRole() != NodeRole.CENTRAL) {
+      BatchSummer.registerHandler(node.getEnvironment());
       return;
     }
     NodeEnvironment environment = node.getEnvironment();

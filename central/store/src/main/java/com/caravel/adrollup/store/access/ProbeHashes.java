@@ -19,4 +19,13 @@ public final class ProbeHashes {
         hashes, row -> BlockHashes.createProbeHash(hashes[row], batch.getSavedTimesMs()[row]));
     return hashes;
   }
+
+  /** Returns what each row of batch adds to a {@link com.caravel.adrollup.store.FoldSum}. */
+  public static long[] computeDigestTerms(EventBatch batch) {
+    long[] hashes = BodyHasher.hashBatch(batch);
+    long[] savedTimesMs = batch.getSavedTimesMs();
+    Arrays.setAll(
+        hashes, row -> BodyHasher.computeDigestTerm(hashes[row], savedTimesMs[row], false));
+    return hashes;
+  }
 }

@@ -33,6 +33,7 @@ public final class ChunkInserter {
   private long replacedCount;
   private long conflictCount;
   private long historyCount;
+  private long copySum;
 
   public ChunkInserter(Memtable memtable) {
     this.memtable = memtable;
@@ -54,6 +55,17 @@ public final class ChunkInserter {
         replacedCount,
         conflictCount,
         historyCount);
+  }
+
+  /**
+   * Returns and resets the sum of the digest terms of the copies that are not stored, because their
+   * body is stored with a time of saving that is no later. Each term has the hash of that stored
+   * body.
+   */
+  public long takeCopySum() {
+    long sum = copySum;
+    copySum = 0;
+    return sum;
   }
 
   /** Returns the first few conflicts of all inserted chunks. */
@@ -109,6 +121,7 @@ public final class ChunkInserter {
     for (int row = start; row < end; row++) {
       int storedRow = chunk.storedRowIndexes[row];
       if (chunk.isStored(row)) {
+        addCopy(chunk.getStoredBodyHash(row), chunk.rows.getSavedAtMs(row));
         continue;
       }
       int slot = memtable.findSlot(chunk.rows, row, chunk.advertisers[row], chunk.hashes[row]);
@@ -140,6 +153,11 @@ public final class ChunkInserter {
         chunk.rows.hasSameBody(row, winnerRows, winnerRow)
             ? winner
             : findSupersededCopy(chunk, row, firstStoredReference);
+    if (equalBody >= 0) {
+      addCopy(
+          memtable.getBodyHash(equalBody),
+          Math.max(getSavedAtMs(equalBody), getSavedAtMs(reference)));
+    }
     if (equalBody >= 0 && getSavedAtMs(equalBody) <= getSavedAtMs(reference)) {
       return false;
     }
@@ -194,6 +212,10 @@ public final class ChunkInserter {
               }
             });
     return earliest[0];
+  }
+
+  private void addCopy(long bodyHash, long savedAtMs) {
+    copySum += BodyHasher.computeDigestTerm(bodyHash, savedAtMs, false);
   }
 
   private long getSavedAtMs(int reference) {

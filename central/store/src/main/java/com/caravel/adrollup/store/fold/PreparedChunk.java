@@ -41,6 +41,8 @@ public final class PreparedChunk {
   final int[] sectionIds;
   final long[] sortKeys;
   final long[] hashes;
+
+  /** For a {@link #DUPLICATE}, the hash of the stored body instead. */
   final long[] bodyHashes;
 
   /** For each row, the position in storedRows of the best stored body of its identity. */
@@ -157,7 +159,7 @@ public final class PreparedChunk {
       if (savedAtMs != Event.UNKNOWN_SAVE_TIME
           && savedAtMs <= rows.getSavedAtMs(row)
           && rows.hasSameBody(row, copies, copy)) {
-        storedRowIndexes[row] = DUPLICATE;
+        markDuplicate(row, copies, copy);
       } else {
         keepBestCopy(storedRowIndexes, row, copies, copy);
       }
@@ -180,10 +182,23 @@ public final class PreparedChunk {
       return;
     }
     if (copy.getSavedAtMs(0) <= rows.getSavedAtMs(row)) {
-      storedRowIndexes[row] = DUPLICATE;
+      markDuplicate(row, copy, 0);
     } else {
       keepBestCopy(supersededRowIndexes, row, copy, 0);
     }
+  }
+
+  private void markDuplicate(int row, RowBuffer copies, int copy) {
+    storedRowIndexes[row] = DUPLICATE;
+    long[] copyHashes = new long[copies.getRowCount()];
+    copyHashes[copy] = copies.computeIdentityHash(copy, advertisers[row]);
+    BodyHasher.hashRows(copies, dictionary, copyHashes);
+    bodyHashes[row] = copyHashes[copy];
+  }
+
+  /** Returns the hash of the stored body that makes row a duplicate, or 0 if none was found. */
+  long getStoredBodyHash(int row) {
+    return storedRowIndexes[row] == DUPLICATE ? bodyHashes[row] : 0;
   }
 
   private synchronized void keepBestCopy(int[] indexes, int row, RowBuffer copies, int copy) {
@@ -211,6 +226,7 @@ public final class PreparedChunk {
     for (int row = 0; row < advertisers.length; row++) {
       if (getTimeMs(row) < retention.rawFloorMs()) {
         storedRowIndexes[row] = DUPLICATE;
+        bodyHashes[row] = 0;
       }
     }
   }

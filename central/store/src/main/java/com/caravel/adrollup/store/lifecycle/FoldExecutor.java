@@ -38,10 +38,11 @@ final class FoldExecutor {
   private static final int MAX_LOGGED_CONFLICTS_PER_SECOND = 10;
 
   private record Outcome(
-      MemtableView memtable, List<FoldResult> results, List<Conflict> conflicts) {}
+      MemtableView memtable, List<FoldResult> results, List<Conflict> conflicts, long copySum) {}
 
   private final StoreState state;
   private volatile FoldResult totals = FoldResult.EMPTY;
+  private long copySum;
   private long conflictLogSecond;
   private int loggedConflictCount;
 
@@ -52,6 +53,11 @@ final class FoldExecutor {
   /** Thread-safe. */
   FoldResult getTotals() {
     return totals;
+  }
+
+  /** Returns the sum of {@link ChunkInserter#takeCopySum} over all folds of log batches. */
+  long getCopySum() {
+    return copySum;
   }
 
   /**
@@ -65,7 +71,7 @@ final class FoldExecutor {
         groups.isEmpty()
             ? CompletableFuture.completedFuture(
                 new Outcome(
-                    active, Collections.nCopies(requests.size(), FoldResult.EMPTY), List.of()))
+                    active, Collections.nCopies(requests.size(), FoldResult.EMPTY), List.of(), 0))
             : state.runPinned(view -> foldBatches(view, requests, groups));
     return outcome.thenApply(result -> publishOutcome(requests, result));
   }
@@ -135,6 +141,7 @@ final class FoldExecutor {
     Memtable memtable = view.active().getMemtable();
     ChunkInserter inserter = new ChunkInserter(memtable);
     List<FoldResult> results = new ArrayList<>();
+    long copySum = 0;
     int start = 0;
     for (FoldRequest request : requests) {
       int end = start + request.groupBatches(MIN_TASK_ROWS).size();
@@ -143,15 +150,18 @@ final class FoldExecutor {
       } catch (CorruptStoreException e) {
         throw new IllegalStateException("A fold found corruption after it changed the memtable", e);
       }
+      long requestCopySum = inserter.takeCopySum();
+      copySum += request.progress().coverage().isEmpty() ? 0 : requestCopySum;
       start = end;
     }
-    return new Outcome(memtable.createView(), results, inserter.getConflicts());
+    return new Outcome(memtable.createView(), results, inserter.getConflicts(), copySum);
   }
 
   private List<FoldResult> publishOutcome(List<FoldRequest> requests, Outcome outcome) {
     Progress progress =
         requests.stream().map(FoldRequest::progress).reduce(Progress::union).orElseThrow();
     state.setView(state.getView().addFold(outcome.memtable(), progress));
+    copySum += outcome.copySum();
     totals = outcome.results().stream().reduce(getTotals(), FoldResult::plus);
     outcome.conflicts().forEach(this::logConflict);
     return outcome.results();

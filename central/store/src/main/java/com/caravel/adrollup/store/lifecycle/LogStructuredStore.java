@@ -11,6 +11,7 @@ import com.caravel.adrollup.store.DaySealer;
 import com.caravel.adrollup.store.ExpiredDays;
 import com.caravel.adrollup.store.FileSnapshot;
 import com.caravel.adrollup.store.FoldResult;
+import com.caravel.adrollup.store.FoldSum;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ImportScope;
 import com.caravel.adrollup.store.Retention;
@@ -49,6 +50,7 @@ public final class LogStructuredStore implements ShardStore {
   private final StoreState state;
 
   private final FoldExecutor foldExecutor;
+  private final FoldLedger ledger;
   private final Compactor compactor;
   private final Flusher flusher;
   private final UnionUpdater unionUpdater;
@@ -62,6 +64,7 @@ public final class LogStructuredStore implements ShardStore {
     this.state = state;
     this.unionUpdater = unionUpdater;
     foldExecutor = new FoldExecutor(state);
+    ledger = new FoldLedger(state, foldExecutor);
     compactor = new Compactor(state);
     flusher = new Flusher(state, compactor::addPartitions);
     MemtablePins pins = new MemtablePins(memtableBytes);
@@ -133,6 +136,11 @@ public final class LogStructuredStore implements ShardStore {
             new CompletableFuture<>());
     scheduler.submitFold(request);
     return request.result();
+  }
+
+  @Override
+  public CompletableFuture<FoldSum> takeFoldSum() {
+    return ledger.takeSum();
   }
 
   @Override

@@ -191,6 +191,10 @@ public final class Memtable {
     supersededIndex.addRow(getBodyHash(chunkKeys, reference), reference);
   }
 
+  public long getBodyHash(int reference) {
+    return getBodyHash(chunkKeys, reference);
+  }
+
   static long getBodyHash(LongBuffer[] chunkKeys, int reference) {
     LongBuffer keys = chunkKeys[reference >>> CHUNK_ROW_BITS];
     return keys.get(keys.capacity() / 2 + getChunkRow(reference));

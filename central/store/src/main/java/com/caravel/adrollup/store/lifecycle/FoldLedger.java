@@ -1,0 +1,84 @@
+package com.caravel.adrollup.store.lifecycle;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.store.FoldSum;
+import com.caravel.adrollup.store.HourDigest;
+import com.caravel.adrollup.store.segment.Segment;
+import com.caravel.adrollup.store.segment.SegmentMetadata;
+import com.caravel.adrollup.store.version.Partition;
+import com.caravel.adrollup.store.version.StoreView;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Implements {@link com.caravel.adrollup.store.ShardStore#takeFoldSum}. For the event loop only.
+ */
+final class FoldLedger {
+  private final StoreState state;
+  private final FoldExecutor folds;
+  private CompletableFuture<Checkpoint> lastCheckpoint;
+
+  /**
+   * Sums of the digest terms of all bodies, winners or not.
+   *
+   * @param otherSum that of the unflushed rows, and of all copies that were not stored
+   */
+  private record Checkpoint(
+      Coverage coverage,
+      long rawFloorMs,
+      NavigableMap<Long, Long> flushedSumsByDay,
+      long otherSum) {
+    static Checkpoint of(StoreView view, long copySum) {
+      NavigableMap<Long, Long> sumsByDay = new TreeMap<>();
+      for (Partition partition : view.version().getContents().partitions()) {
+        for (Segment segment : partition.segments()) {
+          SegmentMetadata metadata = segment.getMetadata();
+          long sum =
+              Stream.concat(metadata.digests().stream(), metadata.supersededAdjustments().stream())
+                  .mapToLong(HourDigest::digest)
+                  .sum();
+          sumsByDay.merge(partition.getDayStartMs(), sum, Long::sum);
+        }
+      }
+      long rawFloorMs = view.progress().retention().rawFloorMs();
+      long unflushedSum =
+          view.listMemtables().stream()
+              .mapToLong(
+                  memtable ->
+                      memtable.computeChecksum(null, rawFloorMs, Long.MAX_VALUE, Long.MAX_VALUE))
+              .sum();
+      return new Checkpoint(
+          view.progress().coverage(), rawFloorMs, sumsByDay, unflushedSum + copySum);
+    }
+
+    /** Leaves out the days that have expired since earlier. */
+    FoldSum subtractEarlier(Checkpoint earlier) {
+      return new FoldSum(
+          coverage.difference(earlier.coverage), sumFrom(rawFloorMs) - earlier.sumFrom(rawFloorMs));
+    }
+
+    private long sumFrom(long floorMs) {
+      return otherSum
+          + flushedSumsByDay.tailMap(floorMs).values().stream().mapToLong(Long::longValue).sum();
+    }
+  }
+
+  FoldLedger(StoreState state, FoldExecutor folds) {
+    this.state = state;
+    this.folds = folds;
+    lastCheckpoint =
+        CompletableFuture.completedFuture(Checkpoint.of(state.getView(), folds.getCopySum()));
+  }
+
+  CompletableFuture<FoldSum> takeSum() {
+    StoreView view = state.getView();
+    long copySum = folds.getCopySum();
+    CompletableFuture<Checkpoint> previous = lastCheckpoint;
+    // It reads only footers and memtables, which are on the heap, so it needs no pin.
+    lastCheckpoint = state.getLoop().offload(WorkerPool.DISK, () -> Checkpoint.of(view, copySum));
+    return lastCheckpoint.thenCombine(previous, Checkpoint::subtractEarlier);
+  }
+}
