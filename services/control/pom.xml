@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>com.caravel.adrollup</groupId>
+      <artifactId>adrollup-metadata</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.caravel.adrollup</groupId>
       <artifactId>adrollup-replica</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -9,7 +9,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>adrollup-metadata</artifactId>
-  <description>Documents that every central node holds</description>
+  <description>The replicated metadata log, and the advertiser catalog</description>
 
   <dependencies>
     <dependency>

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.billing;
 
+import com.caravel.adrollup.metadata.DocumentSnapshot;
+import com.caravel.adrollup.metadata.Revision;
+
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.metadata.Ledger;
@@ -31,8 +34,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Stores statements. Thread-safe; methods block.
  *
- * <p>A statement exists once the {@link Ledger} has an entry for it. Its content is stored first,
- * so a failed request can leave a document that nothing refers to. Statements of format version 1
+ * <p>A statement exists once the {@link Ledger} has an entry for it. Its content is committed
+ * with that entry. Statements of format version 1
  * have their own document kind and no ledger entries.
  *
  * <p>Release 0.3.0 stored a statement of format version 3 as {@link #ORIGINAL_KIND}, and a reduced
@@ -71,27 +74,23 @@ public final class StatementStore implements StatementSource {
     this.clock = clock;
   }
 
-  /** Returns an index of every statement that has been returned to a client. */
+  /**
+   * Returns an index of every statement that has been returned to a client. No statement that was
+   * checked against a topology older than this node's can be added afterwards.
+   */
   public StatementIndex readIndex() throws IOException, InterruptedException {
-    List<String> displacedTexts = listDisplacedEntries();
-    Map<String, StatementSummary> summariesById =
-        readSummaries(ledger.listEntries(), displacedTexts);
-    for (String text : displacedTexts) {
-      if (!summariesById.containsKey(parseEntry(text).id())) {
-        resolveDisplacedEntry(text, displacedTexts);
-        summariesById = readSummaries(ledger.listEntries(), displacedTexts);
-      }
-    }
-    return createIndex(summariesById, displacedTexts);
+    DocumentSnapshot snapshot = documents.readSnapshot();
+ List<String> displacedTexts = listDisplacedEntries(snapshot);
+ Map<String, StatementSummary> summariesById = readSummaries(snapshot, displacedTexts);
+ for (String text : displacedTexts) {
+  if (!summariesById.containsKey(parseEntry(text).id())) {
+   resolveDisplacedEntry(text, displacedTexts);
+   summariesById = readSummaries(documents.readSnapshot(), displacedTexts);
+  }
+ }
+ return createIndex(summariesById, displacedTexts);
   }
 
-  /**
-   * Works like {@link #readIndex}, but no append under an older topology can succeed afterwards.
-   */
-  StatementIndex readFinalIndex() throws IOException, InterruptedException {
-    ledger.fenceOlderAppends();
-    return readIndex();
-  }
 
   /** Returns a statement. One that this node has copied needs no other node. */
   public Statement getStatement(String id) throws IOException, InterruptedException {
@@ -107,7 +106,7 @@ public final class StatementStore implements StatementSource {
     if (version1Content != null) {
       return Statement.decode(id, version1Content);
     }
-    for (String text : ledger.listDisplacedEntries()) {
+    for (String text : ledger.listDisplacedEntries(documents.readSnapshot())) {
       byte[] content =
           parseEntry(text).id().equals(id) ? documents.getDocument(CONTENT_KIND, id) : null;
       if (content != null) {
@@ -172,28 +171,24 @@ public final class StatementStore implements StatementSource {
       throws IOException, InterruptedException {
     byte[] content = Json.toBytes(statement);
     String id = DocumentId.computeDigest(content);
-    List<String> displacedTexts = listDisplacedEntries();
-    while (true) {
-      Ledger.Snapshot snapshot = ledger.takeSnapshot();
+    List<Revision> attachments = List.of(
+ Revision.create(POSITION_KIND, id, 0, Json.toBytes(new PositionDocument(POSITION_FORMAT_VERSION, position))),
+ Revision.create(CONTENT_KIND, id, 0, content));
+ while (true) { DocumentSnapshot snapshot = documents.readSnapshot();
+ List<String> displacedTexts = listDisplacedEntries(snapshot);
       StatementIndex index =
-          createIndex(readSummaries(snapshot.entries(), displacedTexts), displacedTexts);
+          createIndex(readSummaries(snapshot, displacedTexts), displacedTexts);
       for (StatementSummary existing : index.listWithPeriod(statement.period())) {
         if (statement.billsSameAmounts(readStatement(existing))) {
           return existing.id();
         }
       }
       index.checkSuccessor(statement.getTerms(), chain);
-      checkNoDeletion(settings, snapshot.topology().settings());
-      documents.putDocument(
-          POSITION_KIND,
-          id,
-          0,
-          Json.toBytes(new PositionDocument(POSITION_FORMAT_VERSION, position)));
-      documents.putDocument(CONTENT_KIND, id, 0, content);
+      checkNoDeletion(settings, snapshot.getTopology().settings());
       LedgerEntry entry =
           new LedgerEntry(
               ENTRY_FORMAT_VERSION, id, new Timestamp(clock.getWallTimeMs()), statement.period());
-      if (ledger.appendEntry(snapshot, Json.MAPPER.writeValueAsString(entry))) {
+      if (ledger.appendEntry(snapshot, Json.MAPPER.writeValueAsString(entry), attachments)) {
         return id;
       }
     }
@@ -225,11 +220,11 @@ public final class StatementStore implements StatementSource {
       return;
     }
     PeriodTerms terms = Statement.decode(id, content).getTerms();
-    Ledger.Snapshot snapshot;
+    DocumentSnapshot snapshot;
     do {
-      snapshot = ledger.takeSnapshot();
+      snapshot = documents.readSnapshot();
       StatementIndex index =
-          new StatementIndex(this, readSummaries(snapshot.entries(), displacedTexts));
+          new StatementIndex(this, readSummaries(snapshot, displacedTexts));
       if (index.hasStatement(id)) {
         return;
       }
@@ -257,16 +252,16 @@ public final class StatementStore implements StatementSource {
         }
         return;
       }
-    } while (!ledger.appendEntry(snapshot, text));
+    } while (!ledger.appendEntry(snapshot, text, List.of()));
   }
 
   /** Returns the displaced entries, each after the lost entries that it refers to. */
-  private List<String> listDisplacedEntries() throws IOException, InterruptedException {
-    List<String> displacedTexts = ledger.listDisplacedEntries();
+  private List<String> listDisplacedEntries(DocumentSnapshot snapshot) throws IOException, InterruptedException {
+    List<String> displacedTexts = ledger.listDisplacedEntries(snapshot);
     if (displacedTexts.isEmpty()) {
       return displacedTexts;
     }
-    Set<String> knownIds = new HashSet<>(readSummaries(ledger.listEntries(), List.of()).keySet());
+    Set<String> knownIds = new HashSet<>(readSummaries(snapshot, List.of()).keySet());
     for (String text : displacedTexts) {
       knownIds.add(parseEntry(text).id());
     }
@@ -335,10 +330,10 @@ public final class StatementStore implements StatementSource {
 
   /** The result includes those of displacedTexts that are cancelled, as replaced statements. */
   private Map<String, StatementSummary> readSummaries(
-      List<String> ledgerTexts, List<String> displacedTexts)
+      DocumentSnapshot snapshot, List<String> displacedTexts)
       throws IOException, InterruptedException {
     Map<String, StatementSummary> summariesById = new LinkedHashMap<>();
-    List<DocumentId> version1Documents = documents.listCompletely(VERSION_1_KIND);
+    List<DocumentId> version1Documents = snapshot.listIds(VERSION_1_KIND);
     for (DocumentId document : version1Documents) {
       String id = document.name();
       StatementPeriod period = version1PeriodsById.get(id);
@@ -348,12 +343,12 @@ public final class StatementStore implements StatementSource {
       }
       summariesById.put(id, new StatementSummary(id, period, null, null));
     }
-    for (String text : ledgerTexts) {
+    for (String text : ledger.listEntries(snapshot)) {
       addSummary(parseEntry(text), summariesById);
     }
     Version1Duplicates.cancelDuplicates(version1Documents, summariesById);
     if (!displacedTexts.isEmpty()) {
-      Map<String, String> replacementsById = readCancellations();
+      Map<String, String> replacementsById = readCancellations(snapshot);
       for (String text : displacedTexts) {
         LedgerEntry entry = parseEntry(text);
         String replacedBy = replacementsById.get(entry.id());
@@ -368,13 +363,13 @@ public final class StatementStore implements StatementSource {
   }
 
   /** Returns replacedBy of each cancellation, by the id of the cancelled statement. */
-  private Map<String, String> readCancellations() throws IOException, InterruptedException {
+  private Map<String, String> readCancellations(DocumentSnapshot snapshot) throws IOException {
     Map<String, String> replacementsById = new HashMap<>();
-    for (DocumentId document : documents.listCompletely(CANCELLATION_KIND)) {
+    for (DocumentId document : snapshot.listIds(CANCELLATION_KIND)) {
       replacementsById.put(
           document.name(),
           VersionedDocuments.parseDocument(
-                  readDocument(CANCELLATION_KIND, document.name()),
+                  documents.readContent(snapshot, document),
                   CANCELLATION_FORMAT_VERSION,
                   Cancellation.class)
               .replacedBy());

@@ -68,9 +68,7 @@ public record UnbilledAmounts(
       @Nullable Long advertiser, RetentionFloors floors, CompletenessRequirement requirement)
       throws IOException, InterruptedException {
     StatementIndex index = store.readIndex();
-    if (RetentionSettings.isDeletionPending(environment.settings())) {
-      index = store.readFinalIndex();
-    }
+    
     return new DeletionAssessment(advertiser, floors, environment::settings)
         .computeExposure(index, createQueries(requirement), CatalogTerms.read(catalog));
   }

@@ -6,10 +6,8 @@ import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,19 +61,6 @@ public record ClusterObservation(
     return (siteNode != null && siteNode.caughtUp()) || (replica != null && replica.ready());
   }
 
-  /** Returns a copy in which the replicas nodeNames are not ready. */
-  public ClusterObservation markNotReady(Set<String> nodeNames) {
-    Map<String, ReplicaNode> marked = new HashMap<>(replicas);
-    for (String nodeName : nodeNames) {
-      marked.computeIfPresent(
-          nodeName,
-          (_, node) ->
-              new ReplicaNode(
-                  false, node.coverage(), node.durable(), node.watermarksMs(), node.backedUp()));
-    }
-    return new ClusterObservation(
-        topology, wallTimeMs, siteNodes, marked, diskHistories, retiredLogs);
-  }
 
   /** Returns whether a site node answered from a trusted disk. */
   public boolean isTrusted(String nodeName) {

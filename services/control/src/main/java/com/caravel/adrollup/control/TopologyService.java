@@ -1,11 +1,13 @@
 package com.caravel.adrollup.control;
 
+import java.util.concurrent.CompletionException;
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.metadata.MetadataLog;
+
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.mirror.CoverageDelta;
 import com.caravel.adrollup.mirror.DiskRegistry;
-import com.caravel.adrollup.mirror.MirrorSettings;
-import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.CommonSettings;
@@ -18,9 +20,6 @@ import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.transport.paxos.PaxosAcceptor;
-import com.caravel.adrollup.transport.paxos.PaxosProposer;
-import com.caravel.adrollup.transport.paxos.PaxosProtocol;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,39 +32,27 @@ import org.slf4j.LoggerFactory;
 public final class TopologyService {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopologyService.class);
   private static final long OBSERVATION_TIMEOUT_MS = 3_000;
-  private static final int MAX_ROUND_COUNT = 2;
-  private static final long CATCH_UP_RETRY_DELAY_MS = 500;
-  private static final PaxosProtocol PROTOCOL = new PaxosProtocol("topology");
+  
 
   private final NodeEnvironment environment;
   private final LogClient logClient;
   private final DiskRegistry disks;
   private final RetiredLogTracker retiredLogs;
   private final ExpiredBatchScanner scanner;
-  private final PaxosProposer proposer;
+  private final MetadataLog metadataLog;
 
-  public TopologyService(NodeEnvironment environment, DiskRegistry disks) {
+  public TopologyService(NodeEnvironment environment, DiskRegistry disks, MetadataLog metadataLog) {
     this.environment = environment;
     this.disks = disks;
     retiredLogs = new RetiredLogTracker(environment);
     logClient = new LogClient(environment.rpc());
     scanner = new ExpiredBatchScanner(environment, logClient);
-    proposer = new PaxosProposer(environment, PROTOCOL);
+    this.metadataLog = metadataLog;
   }
 
-  /** Starts this node's acceptor, and serves the heartbeats of site nodes. */
+  /** Serves the heartbeats of site nodes. */
   public CompletableFuture<Void> start() {
-    PaxosAcceptor acceptor =
-        new PaxosAcceptor(
-            environment,
-            PROTOCOL,
-            () -> MirrorSettings.scaleTimeoutMs(environment.topology(), CATCH_UP_RETRY_DELAY_MS),
-            version -> version == environment.topology().version() + 1,
-            proposal ->
-                environment
-                    .topologyStore()
-                    .verifySignature(Json.MAPPER.convertValue(proposal, Topology.class)));
-    return CompletableFuture.allOf(retiredLogs.start(), acceptor.start());
+    return retiredLogs.start();
   }
 
   /** Returns what the nodes of each retired group have reported to this node, by group name. */
@@ -79,7 +66,7 @@ public final class TopologyService {
    * <p>The result fails with {@code topology_conflict} if another topology has taken that version,
    * and with {@code topology_no_quorum} if the outcome is open; the next call then decides it.
    *
-   * @param skipVote publishes without the acceptors, for when two of them are lost. The caller must
+   * @param skipVote publishes without the metadata log, for when it has no quorum. The caller must
    *     know that no other change is running and that no unreachable node has a newer version.
    */
   public CompletableFuture<Topology> publishTopology(Topology candidate, boolean skipVote) {
@@ -87,25 +74,18 @@ public final class TopologyService {
         .thenComposeAsync(
             _ -> {
               checkCandidate(candidate);
-              return chooseSuccessor(candidate, skipVote, MAX_ROUND_COUNT);
-            },
-            environment.loop())
-        .thenCompose(
-            chosen ->
-                environment
-                    .topologyStore()
-                    .install(chosen)
-                    .thenApply(
-                        current -> {
-                          if (!candidate.equals(
-                              current.version() == candidate.version() ? current : chosen)) {
-                            throw TopologyRules.createConflict(
-                                "Another change has published version=%d; the current version is %d"
-                                    .formatted(candidate.version(), current.version()));
-                          }
-                          LOGGER.info("Published topology version={}", candidate.version());
-                          return candidate;
-                        }));
+              return skipVote
+ ? environment.topologyStore().install(candidate).thenApply(_ -> false)
+ : commitTopology(candidate);
+ }, environment.loop())
+ .thenApply(isCommitted -> {
+   Topology current = environment.topology();
+   if (!isCommitted && !candidate.equals(current)) {
+     throw TopologyRules.createConflict("Another change has published version=%d; the current version is %d".formatted(candidate.version(), current.version()));
+   }
+   LOGGER.info("Published topology version={}", candidate.version());
+   return candidate;
+ });
   }
 
   /** Asks every node what it holds, which also brings its topology up to this node's version. */
@@ -144,26 +124,17 @@ public final class TopologyService {
     }
   }
 
-  /** Returns the topology chosen for the version of candidate, or a later one. */
-  private CompletableFuture<Topology> chooseSuccessor(
-      Topology candidate, boolean skipVote, int remainingRoundCount) {
-    Topology current = environment.topology();
-    if (current.version() >= candidate.version()) {
-      return CompletableFuture.completedFuture(current);
-    } else if (skipVote) {
-      return CompletableFuture.completedFuture(candidate);
-    }
-    return proposer
-        .chooseValue(
-            PaxosProtocol.getAcceptors(current), candidate.version(), candidate, Topology.class)
-        .exceptionallyCompose(
+  private CompletableFuture<Boolean> commitTopology(Topology candidate) {
+    return metadataLog
+        .publishTopology(candidate)
+        .exceptionally(
             failure -> {
-              boolean decided = environment.topology().version() >= candidate.version();
-              return decided || remainingRoundCount > 1
-                  ? chooseSuccessor(candidate, false, remainingRoundCount - 1)
-                  : CompletableFuture.failedFuture(failure);
+              throw Futures.unwrap(failure) instanceof ServiceException error && error.getCategory() == ErrorCategory.UNAVAILABLE
+                  ? ServiceException.unavailable("topology_no_quorum", error.getDetail(), error.getRetryAfterMs())
+                  : new CompletionException(Futures.unwrap(failure));
             });
   }
+
 
   private CompletableFuture<ClusterObservation> observeNodes(Topology topology) {
     Map<String, Inventory> inventories = new TreeMap<>();

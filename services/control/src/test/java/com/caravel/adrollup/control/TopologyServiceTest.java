@@ -1,5 +1,9 @@
 package com.caravel.adrollup.control;
 
+import java.io.IOException;
+import com.caravel.adrollup.metadata.MetadataLog;
+import java.io.UncheckedIOException;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -131,7 +135,11 @@ class TopologyServiceTest {
               }
             });
     environments.put(nodeName, environment);
-    services.put(nodeName, new TopologyService(environment, new DiskRegistry(environment)));
+    try {
+ MetadataLog log = new MetadataLog(environment, () -> {});
+ log.start();
+ services.put(nodeName, new TopologyService(environment, new DiskRegistry(environment), log));
+} catch (IOException e) { throw new UncheckedIOException(e); }
     simulation.await(getService(nodeName).start());
   }
 

@@ -1,33 +1,21 @@
 package com.caravel.adrollup.metadata;
 
-import com.caravel.adrollup.model.Checksums;
+import java.nio.ByteBuffer;
 import com.caravel.adrollup.transport.DiskFile;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.util.HexFormat;
 
-/** Reads a document's file without holding it in memory. Closing the stream closes the file. */
+/** Reads a range of a file without holding it in memory. Closing the stream closes the file. */
 final class ContentStream extends InputStream {
-  private static final int DIGEST_BUFFER_BYTES = 64 << 10;
-
   private final DiskFile file;
+  private final long endPosition;
   private long position;
 
-  ContentStream(DiskFile file) {
+  /** Reads length bytes from startPosition, or up to the end of file. */
+  ContentStream(DiskFile file, long startPosition, long length) throws IOException {
     this.file = file;
-  }
-
-  /** Returns the digest of the whole file, in the form of {@link DocumentId#digest}. */
-  String computeDigest() throws IOException {
-    MessageDigest digest = Checksums.createSha256();
-    byte[] buffer = new byte[Math.clamp(file.size(), 1, DIGEST_BUFFER_BYTES)];
-    InputStream input = new ContentStream(file);
-    for (int count = input.read(buffer); count > 0; count = input.read(buffer)) {
-      digest.update(buffer, 0, count);
-    }
-    return HexFormat.of().formatHex(digest.digest());
+    position = startPosition;
+    endPosition = startPosition + Math.clamp(file.size() - startPosition, 0, length);
   }
 
   @Override
@@ -38,7 +26,7 @@ final class ContentStream extends InputStream {
 
   @Override
   public int read(byte[] target, int offset, int length) throws IOException {
-    int count = (int) Math.min(length, file.size() - position);
+    int count = (int) Math.min(length, endPosition - position);
     if (count == 0) {
       return length == 0 ? 0 : -1;
     }

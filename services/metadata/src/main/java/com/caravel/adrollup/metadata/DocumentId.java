@@ -26,8 +26,7 @@ public record DocumentId(String kind, String name, long version, String digest) 
   /** The kind of the documents that precede a query, and so must fit on a full disk. */
   public static final String READ_KIND = "feedreads";
 
-  /** The kind of the search results that the check before an expiry stores, also on a full disk. */
-  public static final String REPEATS_KIND = "repeats";
+  
 
   private static final String PART = "([A-Za-z0-9_-]{1,64})";
   private static final Pattern TEXT_FORM =

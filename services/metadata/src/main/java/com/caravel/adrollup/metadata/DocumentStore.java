@@ -1,443 +1,308 @@
 package com.caravel.adrollup.metadata;
 
-import com.caravel.adrollup.model.error.ErrorCategory;
-import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.transport.Endpoint;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.io.ByteArrayInputStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import com.caravel.adrollup.transport.Futures;
-import com.caravel.adrollup.transport.Lane;
-import com.caravel.adrollup.transport.Message;
-import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.io.InterruptedIOException;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import com.caravel.adrollup.model.error.ServiceException;
+import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /**
- * Small documents, such as statements and catalog entries, of which every central node holds a
- * copy. Copies merge by keeping each document's highest revision, so nodes converge without a
- * leader.
+ * The documents of the {@link MetadataLog}, such as statements and catalog entries. Of the
+ * revisions of one document, the highest wins. Thread-safe; methods block unless stated, so they are
+ * not for the event loop.
  *
- * <p>A write is on two disks before it returns, and is offered to all nodes. A read needs half of
- * the other nodes, and so can miss a write whose holders are all unreachable; only {@link
- * #listCompletely} cannot. Thread-safe; methods block, so they are not for the event loop.
+ * <p>There are three kinds of reads:
+ *
+ * <ul>
+ *   <li>{@link #readSnapshot} needs a quorum of the voters, and has every completed write.
+ *   <li>{@link #listDocuments}, {@link #getDocument} and {@link #openDocument} refresh this node's
+ *       copy first. They also work without a quorum, and can then miss a write.
+ *   <li>The others read this node's copy.
+ * </ul>
  */
-public final class DocumentStore implements AutoCloseable {
+public final class DocumentStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(DocumentStore.class);
-  private static final long TIMEOUT_MS = 10_000;
-  private static final long RETRY_AFTER_MS = 1_000;
-  // The wait for further responses once enough nodes have answered.
-  private static final long STRAGGLER_TIMEOUT_MS = 500;
-  // Longer, because a write includes an fsync, and local reads miss it until it has arrived.
-  private static final long WRITE_STRAGGLER_TIMEOUT_MS = 2_000;
-  private static final long SYNCHRONIZATION_INTERVAL_MS = 10_000;
 
-  private record PeerResponse<R>(String nodeName, R body) {}
+  /** Exceeds the log's own timeouts. It ends a wait for a stalled disk or a stopped event loop. */
+  private static final long TIMEOUT_MS = 180_000;
+
+  /** A query can wait for {@link #publishOwnDocument}. */
+  private static final long OWN_DOCUMENT_TIMEOUT_MS = 2_000;
+
+  private static final long REPAIR_TIMEOUT_MS = 10_000;
+
+  private interface ContentReader<T> {
+    T readContent(Segment.Location location) throws IOException;
+  }
 
   private final NodeEnvironment environment;
-  private final LocalDocuments documents;
-  private final Runnable readGuard;
-  private final CountDownLatch closed = new CountDownLatch(1);
+  private final MetadataLog log;
+  private final LocalDocuments localDocuments;
 
-  /** The peers that missed a straggler timeout, and have not answered since. */
-  private final Set<String> unresponsivePeers = ConcurrentHashMap.newKeySet();
-
-  private volatile boolean caughtUp;
-
-  /**
-   * Opens the documents on disk and serves them to peers.
-   *
-   * @param readGuard throws while the nodes may lack a confirmed revision that exists elsewhere
-   */
-  public DocumentStore(NodeEnvironment environment, Runnable readGuard) throws IOException {
-    this.readGuard = readGuard;
+  public DocumentStore(NodeEnvironment environment, MetadataLog log) {
     this.environment = environment;
-    documents = new LocalDocuments(environment.disk());
-    DocumentProtocol.registerHandlers(environment, documents);
+    this.log = log;
+    localDocuments = log.getLocalDocuments();
   }
 
-  /** Starts catch-up, anti-entropy and scrubbing in the background. */
-  public void start() {
-    Thread.ofVirtual().name("documents").start(this::runSynchronization);
+  /** Returns the path of a revision's content in a backup, and in a restored data directory. */
+  public static String getPath(DocumentId id) {
+    return LocalDocuments.getPath(id);
   }
 
-  /** Returns whether this node has copied the reachable peers' documents since it started. */
+  /** See {@link MetadataLog#isCaughtUp}. Does not block. */
   public boolean isCaughtUp() {
-    return caughtUp;
+    return log.isCaughtUp();
   }
 
-  /** Returns whether this node has copied the documents of every peer since it started. */
-  public boolean hasCopiedAllPeers() {
-    return documents.selectUncopied(DocumentProtocol.listOtherNodes(environment)).isEmpty();
-  }
-
-  /**
-   * Stores a revision here and on at least one other node, and offers it to all. A node that has a
-   * higher version keeps that one. An immutable document has version 0.
-   */
-  public void putDocument(String kind, String name, long version, byte[] content)
-      throws IOException, InterruptedException {
-    writeRevision(kind, name, version, content, 1, 0);
+  /** Returns every completed write, or throws {@code documents_unavailable}. */
+  public DocumentSnapshot readSnapshot() throws IOException, InterruptedException {
+    log.getReadGuard().run();
+    LogReplica.View view = awaitResult(log.readCommitted(), TIMEOUT_MS);
+    return new DocumentSnapshot(view, environment.topology());
   }
 
   /**
-   * Works like {@link #putDocument}, but needs a majority of the nodes, so that {@link
-   * #listDocuments} includes the revision. It also awaits every responsive peer, so that its {@link
-   * #listLocally} does.
+   * Commits all of revisions or none. After an exception, they may be committed now or later.
+   *
+   * @return false if a document of one of readKinds has changed since snapshot
    */
-  public void broadcastDocument(String kind, String name, long version, byte[] content)
+  public boolean commitRevisions(DocumentSnapshot snapshot, List<String> readKinds, List<Revision> revisions)
       throws IOException, InterruptedException {
-    int requiredPeerCount = Math.ceilDiv(DocumentProtocol.listPeers(environment).size(), 2);
-    writeRevision(kind, name, version, content, requiredPeerCount, WRITE_STRAGGLER_TIMEOUT_MS);
+    if (revisions.isEmpty()
+        || awaitResult(log.writeRevisions(snapshot.getView().head().index(), readKinds, revisions), TIMEOUT_MS)) {
+      return true;
+    }
+    // A write that was repeated after a lost response conflicts with itself.
+    DocumentIndex committed = log.getView().documents();
+    return revisions.stream().allMatch(revision -> committed.findLocation(revision.getId()) != null);
+  }
+
+  /** Commits a revision, which has no effect if the document has a higher one. */
+  public void putDocument(String kind, String name, long version, byte[] content) throws IOException, InterruptedException {
+    Revision revision = Revision.create(kind, name, version, content);
+    var _ = commitRevisions(readSnapshot(), List.of(), List.of(revision));
   }
 
   /**
-   * Broadcasts the next version of the document of kind that has this node's name. It succeeds
-   * without a peer. The caller has listed the document, and serializes its writes.
+   * Waits until every responsive node's copy has the writes that this node has completed. Returns
+   * whether that is a majority of the nodes, so that {@link #listDocuments} cannot miss them.
    */
-  public void publishOwnDocument(String kind, byte[] content)
-      throws IOException, InterruptedException {
+  public boolean distributeWrites() throws IOException, InterruptedException {
+    return awaitResult(log.distributeHead(), TIMEOUT_MS);
+  }
+
+  /**
+   * Stores the next version of the document of kind that has this node's name, and distributes it.
+   * Without a quorum, only this node has it until there is one. The caller has listed the document,
+   * and serializes its writes.
+   */
+  public void publishOwnDocument(String kind, byte[] content) throws IOException, InterruptedException {
+    Revision revision = createOwnRevision(kind, content);
+    localDocuments.writeContent(revision.getId(), content);
     try {
-      writeRevision(
-          kind,
-          environment.nodeName(),
-          computeNextOwnVersion(kind),
-          content,
-          1,
-          WRITE_STRAGGLER_TIMEOUT_MS);
-    } catch (ServiceException e) {
-      if (content.length > Message.MAX_PAYLOAD_BYTES) {
-        throw e;
-      }
-      LOGGER.warn(
-          "The document of kind={} is on this node's disk only, until a peer copies it", kind, e);
+      var _ = awaitResult(log.offerRevision(revision), OWN_DOCUMENT_TIMEOUT_MS);
+      var _ = distributeWrites();
+    } catch (IOException | ServiceException e) {
+      LOGGER.warn("The document of kind={} is on this node's disk only, until the voters have it: {}", kind, e.toString());
     }
   }
 
-  /** Works like {@link #publishOwnDocument}, but needs a majority of the nodes. */
-  public void broadcastOwnDocument(String kind, byte[] content)
-      throws IOException, InterruptedException {
-    broadcastDocument(kind, environment.nodeName(), computeNextOwnVersion(kind), content);
+  /** Works like {@link #publishOwnDocument}, but throws unless a majority of the nodes has it. */
+  public void broadcastOwnDocument(String kind, byte[] content) throws IOException, InterruptedException {
+    DocumentSnapshot snapshot = readSnapshot();
+    var _ = commitRevisions(snapshot, List.of(), List.of(createOwnRevision(kind, content)));
+    if (!distributeWrites()) {
+      throw LogProtocol.createUnavailableError("The document of kind=%s is on no majority of the central nodes".formatted(kind));
+    }
   }
 
-  private long computeNextOwnVersion(String kind) {
-    return findStoredRevision(kind, environment.nodeName()).map(DocumentId::version).orElse(0L) + 1;
-  }
-
-  /** Returns whether this node has neither id nor a newer revision, without blocking. */
+  /** Returns whether this node has neither id nor a newer revision. Does not block. */
   public boolean needsRevision(DocumentId id) {
-    return documents.needsRevision(id);
+    return id.supersedes(findStoredRevision(id.kind(), id.name()).orElse(null));
   }
 
-  /** Stores a revision on this node only, unless it has a newer one. */
+  /** Stores a revision from a backup on this node, for the {@link DocumentImporter}. */
   public void importRevision(DocumentId id, byte[] content) throws IOException {
-    documents.writeContent(id, content);
+    localDocuments.writeContent(id, content);
   }
 
-  private void writeRevision(
-      String kind,
-      String name,
-      long version,
-      byte[] content,
-      int requiredPeerCount,
-      long stragglerTimeoutMs)
-      throws IOException, InterruptedException {
-    if (content.length > Message.MAX_PAYLOAD_BYTES) {
-      throw new ServiceException(
-          ErrorCategory.TOO_LARGE,
-          "result_too_large",
-          "The %s has %d bytes, above the limit of %d"
-              .formatted(kind, content.length, Message.MAX_PAYLOAD_BYTES));
+  /** Returns the revisions of kind, in the order of their keys. */
+  public List<DocumentId> listDocuments(String kind) throws IOException, InterruptedException {
+    refreshCache();
+    return listLocalDocuments(kind);
+  }
+
+  /** Works like {@link #listDocuments}, for every kind. */
+  public List<DocumentId> listAllDocuments() throws IOException, InterruptedException {
+    refreshCache();
+    List<DocumentId> localIds = localDocuments.listIds("");
+    LogReplica.View view = log.getView();
+    List<DocumentId> ids = new ArrayList<>(selectVisible(localIds.stream(), view));
+    for (String kind : view.unimported().getKinds()) {
+      ids.addAll(selectVisible(view.unimported().listIds(kind).stream(), view));
     }
-    DocumentId id = new DocumentId(kind, name, version, DocumentId.computeDigest(content));
-    Message<DocumentId> request = new Message<>(id, ByteBuffer.wrap(content));
-    documents.writeContent(id, content);
-    for (String nodeName : DocumentProtocol.listJoiningNodes(environment)) {
-      if (!nodeName.equals(environment.nodeName())) {
-        var _ =
-            environment
-                .rpc()
-                .call(nodeName, Lane.BACKLOG, DocumentProtocol.PUT, request, TIMEOUT_MS);
+    view.documents().getKinds().forEach(kind -> ids.addAll(view.documents().listIds(kind)));
+    return DocumentId.selectNewest(ids);
+  }
+
+  /** Returns the newest content of a document, or null if it does not exist. */
+  public byte @Nullable [] getDocument(String kind, String name) throws IOException, InterruptedException {
+    refreshUnlessImmutable(kind, name);
+    for (var id = findStoredRevision(kind, name); id.isPresent(); id = findStoredRevision(kind, name)) {
+      byte[] content = readLocalContent(id.get());
+      if (content != null) {
+        return content;
       }
     }
-    callPeers(
-        DocumentProtocol.listPeers(environment),
-        requiredPeerCount + (isJoining() ? 1 : 0),
-        stragglerTimeoutMs,
-        DocumentProtocol.PUT,
-        request);
+    return null;
   }
 
-  /**
-   * Returns the reachable nodes' newest revisions of kind, in name order, after copying them here.
-   */
-  public List<DocumentId> listDocuments(String kind) throws IOException, InterruptedException {
-    synchronizeWithCluster(kind + '.');
-    return documents.listIds(kind + '.');
-  }
-
-  /**
-   * Works like {@link #listDocuments}, but throws unless the result includes every completed write.
-   */
-  public List<DocumentId> listCompletely(String kind) throws IOException, InterruptedException {
-    readGuard.run();
-    List<String> peers = DocumentProtocol.listPeers(environment);
-    List<String> silentPeers = new ArrayList<>(peers);
-    Set<String> uncopiedPeers = new HashSet<>(documents.selectUncopied(peers));
-    for (var response : copyNewerRevisions(peers, peers.size() - 1, kind + '.')) {
-      silentPeers.remove(response.nodeName());
-      uncopiedPeers.addAll(response.body().uncopiedPeers());
+  /** Works like {@link #getDocument}, without holding the content in memory. */
+  public @Nullable InputStream openDocument(String kind, String name) throws IOException, InterruptedException {
+    refreshUnlessImmutable(kind, name);
+    for (var id = findStoredRevision(kind, name); id.isPresent(); id = findStoredRevision(kind, name)) {
+      InputStream content = openLocalContent(id.get());
+      if (content != null) {
+        return content;
+      }
     }
-    if (silentPeers.stream().anyMatch(uncopiedPeers::contains)) {
-      throw createUnavailableError(
-          "node=%s does not answer, and another node has not copied its documents since it started"
-              .formatted(silentPeers.getFirst()));
-    }
-    return documents.listIds(kind + '.');
+    return null;
   }
 
   /**
    * Returns this node's revisions of kind, or only that of name unless it is null. Once the node
    * has caught up, this needs no peer.
    */
-  public List<DocumentId> listLocally(String kind, @Nullable String name)
-      throws IOException, InterruptedException {
-    String keyPrefix = name == null ? kind + '.' : DocumentId.createKey(kind, name);
-    readGuard.run();
-    if (!caughtUp) {
-      synchronizeWithCluster(keyPrefix);
+  public List<DocumentId> listLocally(String kind, @Nullable String name) throws IOException, InterruptedException {
+    log.getReadGuard().run();
+    if (!isCaughtUp()) {
+      refreshCache();
     }
-    return documents.listIds(keyPrefix);
+    return name == null ? listLocalDocuments(kind) : findStoredRevision(kind, name).stream().toList();
   }
 
-  /** Works like {@link #listDocuments}, for every kind. */
-  public List<DocumentId> listAllDocuments() throws IOException, InterruptedException {
-    synchronizeWithCluster("");
-    return documents.listIds("");
-  }
-
-  /** Returns this node's revisions of kind, in name order, without blocking. */
+  /** Returns this node's revisions of kind, in the order of their keys. Does not block. */
   public List<DocumentId> listLocalDocuments(String kind) {
-    return documents.listIds(kind + '.');
+    // In this order, a revision that is being imported is in one of the two.
+    List<DocumentId> localIds = localDocuments.listIds(kind + '.');
+    LogReplica.View view = log.getView();
+    List<DocumentId> uncommitted = selectVisible(Stream.concat(localIds.stream(), view.unimported().listIds(kind).stream()), view);
+    List<DocumentId> committed = view.documents().listIds(kind);
+    return uncommitted.isEmpty() ? committed : DocumentId.selectNewest(Stream.concat(uncommitted.stream(), committed.stream()).toList());
   }
 
-  /** Returns this node's revision of a document, however old, without blocking. */
+  /** Returns this node's revision of a document, however old. Does not block. */
   public Optional<DocumentId> findStoredRevision(String kind, String name) {
-    return documents.listIds(DocumentId.createKey(kind, name)).stream().findFirst();
+    DocumentId localId = localDocuments.findRevision(kind, name);
+    LogReplica.View view = log.getView();
+    DocumentId newest = view.documents().findRevision(kind, name);
+    for (DocumentId id : Arrays.asList(localId, view.unimported().findRevision(kind, name))) {
+      if (id != null && isVisible(id, view) && id.supersedes(newest)) {
+        newest = id;
+      }
+    }
+    return Optional.ofNullable(newest);
   }
 
-  /** Returns the content of a listed revision, or null if this node no longer has it. */
+  /**
+   * Returns the content of a listed revision, or null if this node no longer has it. It needs
+   * another node only to replace a corrupt file.
+   */
   public byte @Nullable [] readLocalContent(DocumentId id) throws IOException {
-    return documents.readContent(id);
+    byte[] content = localDocuments.readContent(id);
+    return content != null ? content : readFromSegment(id, log.getSegmentFiles()::readContent);
   }
 
-  /** Works like {@link #readLocalContent}, without holding the content in memory. */
+  /** Works like {@link #readLocalContent}, without holding a committed content in memory. */
   public @Nullable InputStream openLocalContent(DocumentId id) throws IOException {
-    return documents.openContent(id);
+    byte[] content = localDocuments.readContent(id);
+    return content != null ? new ByteArrayInputStream(content) : readFromSegment(id, log.getSegmentFiles()::openContent);
   }
 
-  /** Works like {@link #getDocument}, without holding the content in memory. */
-  public @Nullable InputStream openDocument(String kind, String name)
-      throws IOException, InterruptedException {
-    String key = DocumentId.createKey(kind, name);
-    synchronizeWithCluster(key);
-    for (var ids = documents.listIds(key); !ids.isEmpty(); ids = documents.listIds(key)) {
-      InputStream content = documents.openContent(ids.getFirst());
-      if (content != null) {
-        return content;
-      }
-      synchronizeWithCluster(key);
+  /** Returns the content of a revision of snapshot, even if it has been replaced since. */
+  public byte[] readContent(DocumentSnapshot snapshot, DocumentId id) throws IOException {
+    Segment.Location location = log.getView().documents().findLocation(id);
+    return readWithRepair(
+        Objects.requireNonNullElse(location, snapshot.getView().documents().findLocation(id)), log.getSegmentFiles()::readContent);
+  }
+
+  private <T> @Nullable T readFromSegment(DocumentId id, ContentReader<T> reader) throws IOException {
+    LogReplica.View view = log.getView();
+    Segment.Location location = view.documents().findLocation(id);
+    if (location == null) {
+      location = view.unimported().findLocation(id);
     }
-    return null;
+    return location == null ? null : readWithRepair(location, reader);
   }
 
-  /** Returns the path of a revision's content in a data directory. */
-  public static String getPath(DocumentId id) {
-    return LocalDocuments.getPath(id);
-  }
-
-  /** Returns the newest content of a document, or null if no reachable node has it. */
-  public byte @Nullable [] getDocument(String kind, String name)
-      throws IOException, InterruptedException {
-    String key = DocumentId.createKey(kind, name);
-    List<DocumentId> ids = documents.listIds(key);
-    byte[] content = ids.isEmpty() ? null : documents.readContent(ids.getFirst());
-    if (content != null && ids.getFirst().version() == 0) {
-      return content;
-    }
-    synchronizeWithCluster(key);
-    for (ids = documents.listIds(key); !ids.isEmpty(); ids = documents.listIds(key)) {
-      content = documents.readContent(ids.getFirst());
-      if (content != null) {
-        return content;
-      }
-    }
-    return null;
-  }
-
-  @Override
-  public void close() {
-    closed.countDown();
-  }
-
-  private void runSynchronization() {
+  private <T> T readWithRepair(Segment.Location location, ContentReader<T> reader) throws IOException {
     try {
-      long round = 0;
-      do {
-        runSynchronizationRound(round++);
-      } while (!closed.await(
-          hasCopiedAllPeers() ? SYNCHRONIZATION_INTERVAL_MS : RETRY_AFTER_MS,
-          TimeUnit.MILLISECONDS));
+      return reader.readContent(location);
+    } catch (IOException e) {
+      if (!SegmentFiles.isCorruption(e)) {
+        throw e;
+      }
+    }
+    try {
+      var _ = awaitResult(log.repairSegment(location.segment()), REPAIR_TIMEOUT_MS);
     } catch (InterruptedException e) {
-      environment.loop().halt(e);
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted during the repair of document=" + location.id());
+    }
+    return reader.readContent(location);
+  }
+
+  private List<DocumentId> selectVisible(Stream<DocumentId> uncommittedIds, LogReplica.View view) {
+    return uncommittedIds.filter(id -> isVisible(id, view)).toList();
+  }
+
+  /** After the migration, only a node's own documents are valid outside the log. */
+  private boolean isVisible(DocumentId uncommittedId, LogReplica.View view) {
+    return !view.head().migrated() || uncommittedId.name().equals(environment.nodeName());
+  }
+
+  private Revision createOwnRevision(String kind, byte[] content) {
+    long version = findStoredRevision(kind, environment.nodeName()).map(DocumentId::version).orElse(0L);
+    return Revision.create(kind, environment.nodeName(), version + 1, content);
+  }
+
+  private void refreshUnlessImmutable(String kind, String name) throws IOException, InterruptedException {
+    if (findStoredRevision(kind, name).filter(id -> id.version() == 0).isEmpty()) {
+      refreshCache();
     }
   }
 
-  private void runSynchronizationRound(long round) throws InterruptedException {
+  private void refreshCache() throws IOException, InterruptedException {
+    log.getReadGuard().run();
+    var _ = awaitResult(log.refreshCache(), TIMEOUT_MS);
+  }
+
+  private static <T> T awaitResult(CompletableFuture<T> future, long timeoutMs) throws IOException, InterruptedException {
     try {
-      if (!caughtUp) {
-        copyFromQuorum("");
-        caughtUp = true;
-        return;
-      }
-      List<DocumentId> ids = documents.listIds("");
-      if (!ids.isEmpty()) {
-        documents.readContent(ids.get(Math.floorMod(round, ids.size())));
-      }
-      List<String> peers = DocumentProtocol.listPeers(environment);
-      Set<String> sources =
-          new TreeSet<>(documents.selectUncopied(DocumentProtocol.listOtherNodes(environment)));
-      sources.add(peers.get(environment.random().nextInt(peers.size())));
-      copyNewerRevisions(List.copyOf(sources), 1, "");
-    } catch (IOException | RuntimeException e) {
-      LOGGER.debug("Document synchronization failed, and will be repeated", e);
-    }
-  }
-
-  private void synchronizeWithCluster(String keyPrefix) throws IOException, InterruptedException {
-    readGuard.run();
-    copyFromQuorum(keyPrefix);
-  }
-
-  private void copyFromQuorum(String keyPrefix) throws IOException, InterruptedException {
-    List<String> peers = DocumentProtocol.listPeers(environment);
-    copyNewerRevisions(peers, peers.size() / 2 + (isJoining() ? 1 : 0), keyPrefix);
-  }
-
-  /** A joining node's own copy counts toward no quorum, so it needs one more peer. */
-  private boolean isJoining() {
-    return DocumentProtocol.listJoiningNodes(environment).contains(environment.nodeName());
-  }
-
-  private List<PeerResponse<DocumentProtocol.ListResponse>> copyNewerRevisions(
-      List<String> peers, int requiredCount, String keyPrefix)
-      throws IOException, InterruptedException {
-    var request =
-        new DocumentProtocol.ListRequest(
-            keyPrefix, DocumentProtocol.computeFingerprint(documents.listIds(keyPrefix)));
-    // Before catch-up this node may have lost one of a write's two copies, so it awaits every peer.
-    var responses =
-        callPeers(
-            peers,
-            requiredCount,
-            caughtUp ? STRAGGLER_TIMEOUT_MS : TIMEOUT_MS,
-            DocumentProtocol.LIST,
-            Message.of(request));
-    responses.forEach(
-        response -> DocumentProtocol.exemptIfJoining(environment, documents, response.nodeName()));
-    for (var response : responses) {
-      for (DocumentId id : response.body().ids()) {
-        if (documents.needsRevision(id)) {
-          Message<DocumentId> revision = fetchRevision(response.nodeName(), id);
-          documents.writeContent(revision.body(), DocumentProtocol.copyPayload(revision));
-          if (documents.needsRevision(id)) {
-            throw createUnavailableError(
-                "node=%s has lost document=%s".formatted(response.nodeName(), id));
-          }
-        }
-      }
-      if (keyPrefix.isEmpty()) {
-        documents.markCopied(response.nodeName());
-      }
-    }
-    return responses;
-  }
-
-  private Message<DocumentId> fetchRevision(String peer, DocumentId id)
-      throws InterruptedException {
-    try {
-      return environment
-          .rpc()
-          .call(peer, Lane.BACKLOG, DocumentProtocol.GET, Message.of(id), TIMEOUT_MS)
-          .get();
+      return future.get(timeoutMs, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException _) {
+      throw LogProtocol.createUnavailableError("The metadata log did not answer within timeoutMs=" + timeoutMs);
     } catch (ExecutionException e) {
-      throw createUnavailableError(
-          "node=%s did not supply a document: %s".formatted(peer, Futures.unwrap(e)));
+      if (Futures.unwrap(e) instanceof RuntimeException cause) {
+        throw cause;
+      }
+      throw new IOException("The metadata log failed: " + Futures.unwrap(e), Futures.unwrap(e));
     }
-  }
-
-  /** Returns at least requiredCount responses, and those that follow within stragglerTimeoutMs. */
-  private <Q, R> List<PeerResponse<R>> callPeers(
-      List<String> peers,
-      int requiredCount,
-      long stragglerTimeoutMs,
-      Endpoint<Q, R> endpoint,
-      Message<Q> request)
-      throws InterruptedException {
-    List<PeerResponse<R>> responses = new CopyOnWriteArrayList<>();
-    CountDownLatch allEnded = new CountDownLatch(peers.size());
-    CountDownLatch decided = new CountDownLatch(1);
-    // A paused peer delays one read, not each of a sequence.
-    Set<String> awaitedPeers = new HashSet<>(peers);
-    if (caughtUp) {
-      awaitedPeers.removeAll(unresponsivePeers);
-    }
-    CountDownLatch awaitedEnded = new CountDownLatch(awaitedPeers.size());
-    for (String peer : peers) {
-      var _ =
-          environment
-              .rpc()
-              .call(peer, Lane.BACKLOG, endpoint, request, TIMEOUT_MS)
-              .whenComplete(
-                  (response, failure) -> {
-                    if (failure == null) {
-                      responses.add(new PeerResponse<>(peer, response.body()));
-                      unresponsivePeers.remove(peer);
-                    }
-                    if (awaitedPeers.contains(peer)) {
-                      awaitedEnded.countDown();
-                    }
-                    allEnded.countDown();
-                    if (responses.size() >= requiredCount || allEnded.getCount() == 0) {
-                      decided.countDown();
-                    }
-                  });
-    }
-    if (!decided.await(TIMEOUT_MS, TimeUnit.MILLISECONDS) || responses.size() < requiredCount) {
-      throw createUnavailableError(
-          "%d other central nodes answered, but %d must"
-              .formatted(responses.size(), requiredCount));
-    }
-    if (stragglerTimeoutMs > 0 && !awaitedEnded.await(stragglerTimeoutMs, TimeUnit.MILLISECONDS)) {
-      unresponsivePeers.addAll(peers);
-      responses.forEach(response -> unresponsivePeers.remove(response.nodeName()));
-    }
-    return List.copyOf(responses);
-  }
-
-  private static ServiceException createUnavailableError(String detail) {
-    return ServiceException.unavailable("documents_unavailable", detail, RETRY_AFTER_MS);
   }
 }

@@ -1,26 +1,24 @@
 package com.caravel.adrollup.metadata;
 
+import java.util.concurrent.ConcurrentSkipListMap;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.DiskReserve;
-import com.caravel.adrollup.transport.Message;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import java.util.NavigableMap;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+import com.caravel.adrollup.transport.UnreadableFileException;
 
 /**
- * The newest revision of each document on this node's disk. Thread-safe; methods may block.
+ * The revisions on this node's disk that may not be in the log yet. {@link DocumentImporter} moves
+ * them there. Thread-safe; methods that use the disk block.
  *
- * <p>Format version 1: {@code documents/v1/} has one file per document, named by its {@link
- * DocumentId}, which includes the checksum, and holding just the content.
+ * <p>Format version 1, in which earlier releases kept all documents: {@code documents/v1/} has one
+ * file per document, named by its {@link DocumentId}, which includes the checksum, and holding just
+ * the content.
  */
 final class LocalDocuments {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalDocuments.class);
@@ -28,7 +26,6 @@ final class LocalDocuments {
 
   private final Disk disk;
   private final NavigableMap<String, DocumentId> idsByKey = new ConcurrentSkipListMap<>();
-  private final Set<String> copiedPeers = ConcurrentHashMap.newKeySet();
 
   LocalDocuments(Disk disk) throws IOException {
     this.disk = disk;
@@ -44,23 +41,22 @@ final class LocalDocuments {
     }
   }
 
-  /** Returns the ids whose keys start with keyPrefix, in key order, without blocking. */
+  boolean isEmpty() {
+    return idsByKey.isEmpty();
+  }
+
+  /** Returns whether a document has another name than name. */
+  boolean hasOtherName(String name) {
+    return idsByKey.values().stream().anyMatch(id -> !id.name().equals(name));
+  }
+
+  /** Returns the ids whose keys start with keyPrefix, in key order. */
   List<DocumentId> listIds(String keyPrefix) {
     return List.copyOf(idsByKey.subMap(keyPrefix, keyPrefix + Character.MAX_VALUE).values());
   }
 
-  /** Records that this node has just copied every document of peer. */
-  void markCopied(String peer) {
-    copiedPeers.add(peer);
-  }
-
-  /** Returns the peers that may hold the only copy of a revision that this disk has lost. */
-  List<String> selectUncopied(List<String> peers) {
-    return peers.stream().filter(peer -> !copiedPeers.contains(peer)).toList();
-  }
-
-  boolean needsRevision(DocumentId id) {
-    return id.supersedes(idsByKey.get(id.getKey()));
+  @Nullable DocumentId findRevision(String kind, String name) {
+    return idsByKey.get(DocumentId.createKey(kind, name));
   }
 
   /** Durably stores a revision, unless this node has it or a newer one. */
@@ -68,15 +64,10 @@ final class LocalDocuments {
     if (!DocumentId.computeDigest(content).equals(id.digest())) {
       throw new IOException("The content of document=%s does not match its digest".formatted(id));
     }
-    if (needsRevision(id)) {
+    if (id.supersedes(idsByKey.get(id.getKey()))) {
       preserveDisplacedEntry(id);
-      // The check before a deletion writes the ledger's last entry again.
-      if (id.kind().equals(DocumentId.EXPIRY_KIND) || id.kind().equals(Ledger.DOCUMENT_KIND)) {
-        DiskReserve.writeExpiryFile(disk, getPath(id), content);
-      } else if (id.kind().equals(DocumentId.READ_KIND)
-          || id.kind().equals(DocumentId.REPEATS_KIND)) {
-        DiskReserve.runAppend(
-            disk, content.length, () -> disk.writeAtomically(getPath(id), content));
+      if (id.kind().equals(DocumentId.READ_KIND)) {
+        DiskReserve.runAppend(disk, content.length, () -> disk.writeAtomically(getPath(id), content));
       } else {
         disk.writeAtomically(getPath(id), content);
       }
@@ -84,44 +75,42 @@ final class LocalDocuments {
     }
   }
 
-  /** Returns the content, or null. A corrupt revision is forgotten, so that it is copied again. */
-  synchronized byte @Nullable [] readContent(DocumentId id) throws IOException {
+  /** Returns the content, or null. A corrupt revision is deleted. */
+  byte @Nullable [] readContent(DocumentId id) throws IOException {
     if (!id.equals(idsByKey.get(id.getKey()))) {
       return null;
     }
-    byte[] content = disk.exists(getPath(id)) ? disk.readAll(getPath(id)) : null;
-    if (content == null || !DocumentId.computeDigest(content).equals(id.digest())) {
-      forgetCorruptRevision(id);
-      return null;
-    }
-    return content;
-  }
-
-  /** Works like {@link #readContent}. The stream stays readable if the revision is replaced. */
-  @Nullable InputStream openContent(DocumentId id) throws IOException {
-    ContentStream content = openFile(id);
-    boolean isIntact = false;
     try {
-      isIntact = content != null && content.computeDigest().equals(id.digest());
-    } finally {
-      if (!isIntact && content != null) {
-        content.close();
+      byte[] content = disk.readAll(getPath(id));
+      if (DocumentId.computeDigest(content).equals(id.digest())) {
+        return content;
       }
+    } catch (NoSuchFileException | UnreadableFileException _) {
+      // Unless the revision has just been replaced or imported, it is corrupt.
     }
-    if (!isIntact) {
-      forgetCorruptRevision(id);
+    if (deleteRevision(id)) {
+      LOGGER.error("File {} was missing or corrupt", getPath(id));
     }
-    return isIntact ? content : null;
+    return null;
   }
 
-  /** Returns the id of the document with key, and its content as the payload. */
-  synchronized Message<DocumentId> readNewestRevision(String key) throws IOException {
-    DocumentId id = idsByKey.get(key);
-    byte[] content = id == null ? null : readContent(id);
-    if (id == null || content == null) {
-      throw new NoSuchFileException(key);
+  /** Deletes those of ids that no newer revision has replaced. */
+  void deleteRevisions(List<DocumentId> ids) throws IOException {
+    for (DocumentId id : ids) {
+      var _ = deleteRevision(id);
     }
-    return new Message<>(id, ByteBuffer.wrap(content));
+  }
+
+  static String getPath(DocumentId id) {
+    return DIRECTORY + '/' + id;
+  }
+
+  private synchronized boolean deleteRevision(DocumentId id) throws IOException {
+    boolean isStored = idsByKey.remove(id.getKey(), id);
+    if (isStored) {
+      disk.delete(getPath(id));
+    }
+    return isStored;
   }
 
   /** Copies the ledger entry that successor is about to replace, if it may have been confirmed. */
@@ -135,25 +124,10 @@ final class LocalDocuments {
     }
   }
 
-  private synchronized @Nullable ContentStream openFile(DocumentId id) throws IOException {
-    return disk.exists(getPath(id)) ? new ContentStream(disk.open(getPath(id))) : null;
-  }
-
-  private synchronized void forgetCorruptRevision(DocumentId id) {
-    if (idsByKey.remove(id.getKey(), id)) {
-      LOGGER.error("File {} is missing or corrupt, and will be copied from a peer", getPath(id));
-      copiedPeers.clear();
-    }
-  }
-
   private void keepNewerRevision(DocumentId id) throws IOException {
-    DocumentId obsolete = needsRevision(id) ? idsByKey.put(id.getKey(), id) : id;
+    DocumentId obsolete = id.supersedes(idsByKey.get(id.getKey())) ? idsByKey.put(id.getKey(), id) : id;
     if (obsolete != null) {
       disk.delete(getPath(obsolete));
     }
-  }
-
-  static String getPath(DocumentId id) {
-    return DIRECTORY + '/' + id;
   }
 }

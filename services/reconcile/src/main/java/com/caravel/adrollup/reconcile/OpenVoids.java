@@ -1,5 +1,8 @@
 package com.caravel.adrollup.reconcile;
 
+import com.caravel.adrollup.metadata.DocumentSnapshot;
+import com.caravel.adrollup.metadata.Revision;
+
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.Json;
@@ -159,7 +162,8 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
     if (openVoid.reason().getBytes(StandardCharsets.UTF_8).length > Event.MAX_REASON_BYTES) {
       throw reason.createMismatchError("at most %d bytes".formatted(Event.MAX_REASON_BYTES));
     }
-    writeDocument(openVoid.id(), listRevisions(openVoid.id()), openVoid);
+    DocumentSnapshot snapshot;
+do { snapshot = documents.readSnapshot(); } while (!commitRequest(snapshot, openVoid.id(), openVoid));
     return openVoid;
   }
 
@@ -174,11 +178,9 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
    */
   public void closeVoid(OpenVoid openVoid, RevisionUploader uploader)
       throws IOException, InterruptedException {
-    List<DocumentId> revisions = listRevisions(openVoid.id());
-    if (!readVoids(revisions).contains(openVoid)) {
-      return;
-    }
-    long version = getBaseVersion(revisions) + 1;
+    DocumentSnapshot snapshot = documents.readSnapshot();
+ if (!openVoid.equals(findVoid(snapshot, openVoid.id()))) { return; }
+ long version = getBaseVersion(snapshot, openVoid.id()) + 1;
     byte[] content = encodeDocument(null);
     uploader.uploadRevision(
         documents,
@@ -203,12 +205,18 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
 
   /** Returns whether this node's own, possibly stale copies have an automatic void. */
   public boolean hasLocalAutomaticVoid() throws IOException, InterruptedException {
-    return readVoids(documents.listLocally(DOCUMENT_KIND, null)).stream()
-        .anyMatch(OpenVoid::automatic);
+    for (DocumentId id : documents.listLocally(DOCUMENT_KIND, null)) {
+ byte[] content = documents.readLocalContent(id);
+ if (content != null && decodeVoid(content).filter(OpenVoid::automatic).isPresent()) { return true; }
+ }
+ return false;
   }
 
   public List<OpenVoid> listVoids() throws IOException, InterruptedException {
-    return readVoids(documents.listCompletely(DOCUMENT_KIND));
+    DocumentSnapshot snapshot = documents.readSnapshot();
+ List<OpenVoid> openVoids = new ArrayList<>();
+ for (DocumentId id : snapshot.listIds(DOCUMENT_KIND)) { decodeVoid(documents.readContent(snapshot, id)).ifPresent(openVoids::add); }
+ return openVoids;
   }
 
   /**
@@ -239,49 +247,33 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
 
   private boolean updateVoid(String id, Function<OpenVoid, @Nullable OpenVoid> update)
       throws IOException, InterruptedException {
-    List<DocumentId> revisions = listRevisions(id);
-    if (revisions.isEmpty()) {
-      return false;
-    }
-    // An unchanged value is written too, because a failed write may have left it on one disk only.
-    List<OpenVoid> stored = readVoids(revisions);
-    writeDocument(id, revisions, stored.isEmpty() ? null : update.apply(stored.getFirst()));
-    return !stored.isEmpty();
-  }
-
-  /** Returns the newest revision of the void with id, or none. */
-  private List<DocumentId> listRevisions(String id) throws IOException, InterruptedException {
-    return documents.listCompletely(DOCUMENT_KIND).stream()
-        .filter(document -> document.name().equals(id))
-        .toList();
-  }
-
-  private List<OpenVoid> readVoids(List<DocumentId> ids) throws IOException {
-    List<OpenVoid> openVoids = new ArrayList<>();
-    for (DocumentId id : ids) {
-      byte[] content = documents.readLocalContent(id);
-      if (content == null) {
-        throw StatementGate.createError(
-            "the open void with id=%s is being changed".formatted(id.name()));
+    while (true) {
+      DocumentSnapshot snapshot = documents.readSnapshot();
+      OpenVoid stored = findVoid(snapshot, id);
+      if (stored == null || commitRequest(snapshot, id, update.apply(stored))) {
+        return stored != null;
       }
-      VersionedDocuments.parseDocument(content, FORMAT_VERSION, Document.class)
-          .findVoid()
-          .ifPresent(openVoids::add);
     }
-    return openVoids;
   }
 
-  private void writeDocument(String id, List<DocumentId> revisions, @Nullable OpenVoid value)
-      throws IOException, InterruptedException {
-    documents.putDocument(
-        DOCUMENT_KIND,
-        id,
-        getBaseVersion(revisions) + REQUEST_VERSION_INCREMENT,
-        encodeDocument(value));
+  private @Nullable OpenVoid findVoid(DocumentSnapshot snapshot, String id) throws IOException {
+    DocumentId revision = snapshot.findRevision(DOCUMENT_KIND, id);
+    return revision == null ? null : decodeVoid(documents.readContent(snapshot, revision)).orElse(null);
   }
 
-  private long getBaseVersion(List<DocumentId> revisions) {
-    long version = revisions.isEmpty() ? 0 : revisions.getFirst().version();
+  private static Optional<OpenVoid> decodeVoid(byte[] content) throws IOException {
+    return VersionedDocuments.parseDocument(content, FORMAT_VERSION, Document.class).findVoid();
+  }
+
+  /** Returns false if a void has changed since snapshot. */
+  private boolean commitRequest(DocumentSnapshot snapshot, String id, @Nullable OpenVoid value) throws IOException, InterruptedException {
+    long version = getBaseVersion(snapshot, id) + REQUEST_VERSION_INCREMENT;
+    return documents.commitRevisions(snapshot, List.of(DOCUMENT_KIND), List.of(Revision.create(DOCUMENT_KIND, id, version, encodeDocument(value))));
+  }
+
+  private long getBaseVersion(DocumentSnapshot snapshot, String id) {
+    DocumentId revision = snapshot.findRevision(DOCUMENT_KIND, id);
+    long version = revision == null ? 0 : revision.version();
     // This outranks the unconfirmed revisions on the disks of an earlier lineage.
     return Math.max(version, environment.topology().version());
   }

@@ -11,7 +11,6 @@ import com.caravel.adrollup.control.TopologyService;
 import com.caravel.adrollup.export.raw.RawEventService;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.metadata.Ledger;
-import com.caravel.adrollup.metadata.PeerCopyMonitor;
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.metadata.catalog.CurrencyHistory;
 import com.caravel.adrollup.model.settings.Setting;
@@ -24,8 +23,6 @@ import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 
 /** Adds statements, and the application of open voids, to central nodes. */
 public final class StatementFeature implements Feature {
@@ -42,22 +39,7 @@ public final class StatementFeature implements Feature {
     NodeEnvironment environment = node.getEnvironment();
     DocumentStore documents = node.getComponent(DocumentStore.class);
     AdvertiserCatalog catalog = node.getComponent(AdvertiserCatalog.class);
-    Ledger ledger = new Ledger(environment, documents);
-    CompletableFuture<Void> started = ledger.start();
-    environment.loop().haltOnFailure(started);
-    node.addReadinessCheck(
-        () ->
-            started.isDone()
-                ? Optional.empty()
-                : Optional.of(
-                    "The votes on statements are not yet copied from the other replicas"));
-    PeerCopyMonitor peerCopies = new PeerCopyMonitor(environment, documents);
-    peerCopies.start();
-    node.addReadinessCheck(
-        () ->
-            peerCopies.isFinished()
-                ? Optional.empty()
-                : Optional.of("The other central nodes have not yet copied this node's documents"));
+    Ledger ledger = new Ledger(documents);
     node.getComponent(CurrencyHistory.class).setReader(new BilledCurrencies(documents, ledger));
     StatementStore store = new StatementStore(documents, ledger, environment.clock());
     RepeatChecks repeatChecks = new RepeatChecks(documents);

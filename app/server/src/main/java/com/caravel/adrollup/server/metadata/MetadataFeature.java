@@ -1,5 +1,7 @@
 package com.caravel.adrollup.server.metadata;
 
+import com.caravel.adrollup.metadata.MetadataLog;
+
 import com.caravel.adrollup.backup.DocumentCopies;
 import com.caravel.adrollup.backup.DocumentRecovery;
 import com.caravel.adrollup.metadata.DocumentStore;
@@ -38,9 +40,12 @@ import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
-/** Adds the document store and the advertiser catalog to central nodes. */
+/** Adds the metadata log and the advertiser catalog to central nodes. */
 public final class MetadataFeature implements Feature {
-  private static final int MAX_UPLOAD_BYTES = 32 << 20;
+  /** The name of the status section that holds a {@link MetadataLog.Status}. */
+ public static final String STATUS_SECTION = "metadata";
+
+ private static final int MAX_UPLOAD_BYTES = 32 << 20;
   private static final String JSON_TYPE = "application/json";
 
   record Entries(List<UploadedEntry> advertisers) {
@@ -58,14 +63,17 @@ public final class MetadataFeature implements Feature {
       return;
     }
     DocumentRecovery recovery = new DocumentRecovery(node.getEnvironment());
-    DocumentStore documents = new DocumentStore(node.getEnvironment(), recovery::checkCompleted);
-    documents.start();
+    MetadataLog log = new MetadataLog(node.getEnvironment(), recovery::checkCompleted);
+ DocumentStore documents = new DocumentStore(node.getEnvironment(), log);
+ log.start();
+ node.addComponent(MetadataLog.class, log);
+ node.addStatusSection(STATUS_SECTION, log::getStatus);
     recovery.start(documents);
     node.addComponent(DocumentRecovery.class, recovery);
     node.addResource(recovery);
     node.addReadinessCheck(recovery::findPendingReason);
     node.addComponent(DocumentStore.class, documents);
-    node.addResource(documents);
+    node.addReadinessCheck(() -> log.hasJoined() ? Optional.empty() : Optional.of("This node has not yet joined the metadata log"));
     node.addReadinessCheck(
         () ->
             documents.isCaughtUp()
@@ -74,7 +82,7 @@ public final class MetadataFeature implements Feature {
                     "Statements and the catalog are not yet copied from the other central nodes"));
     AdvertiserCatalog catalog =
         new AdvertiserCatalog(
-            documents, node.getEnvironment().clock(), node.getEnvironment().nodeName());
+            documents, node.getEnvironment().clock());
     node.addComponent(AdvertiserCatalog.class, catalog);
     node.addComponent(CurrencyHistory.class, new CurrencyHistory(documents, catalog));
     addCatalogRoutes(node, catalog);
@@ -91,7 +99,8 @@ public final class MetadataFeature implements Feature {
           // The body is buffered in a file, so that a stalled client does not hold uploadLock.
           try (FileChannel body = createBodyFile(node)) {
             exchange.openBody(MAX_UPLOAD_BYTES).transferTo(Channels.newOutputStream(body));
-            // One upload at a time is in memory, and checks the currencies of the one before it.
+            // One upload at a time is in memory.
+
             uploadLock.lockInterruptibly();
             try {
               uploadEntries(exchange, Channels.newInputStream(body.position(0)), node, catalog);

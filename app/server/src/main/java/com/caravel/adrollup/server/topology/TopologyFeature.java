@@ -1,8 +1,8 @@
 package com.caravel.adrollup.server.topology;
 
-import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.metadata.MetadataLog;
+
 import com.caravel.adrollup.control.TopologyService;
-import com.caravel.adrollup.metadata.PeerCopyMonitor;
 import com.caravel.adrollup.mirror.Mirror;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.PositionCodec;
@@ -14,7 +14,6 @@ import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.transport.Futures;
-import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -39,7 +38,7 @@ public final class TopologyFeature implements Feature {
     }
     TopologyService service =
         new TopologyService(
-            node.getEnvironment(), node.getComponent(Mirror.class).getDiskRegistry());
+            node.getEnvironment(), node.getComponent(Mirror.class).getDiskRegistry(), node.getComponent(MetadataLog.class));
     node.getEnvironment().loop().haltOnFailure(service.start());
     node.addComponent(TopologyService.class, service);
     node.addStatusSection(RETIRED_SECTION, () -> createRetiredStatus(service));
@@ -57,7 +56,7 @@ public final class TopologyFeature implements Feature {
             "GET",
             OBSERVATION_PATH,
             Scope.ADMIN,
-            exchange -> sendObservation(exchange, node.getEnvironment(), service));
+            exchange -> exchange.sendJson(200, exchange.awaitResult(service.observeCluster())));
     node.getRouter()
         .addRoute(
             "PUT", TOPOLOGY_PATH, Scope.ADMIN, exchange -> publishTopology(exchange, service));
@@ -75,19 +74,6 @@ public final class TopologyFeature implements Feature {
     return new RetiredStatus(countsByGroup);
   }
 
-  /** A split that ended before its nodes had exchanged documents would tolerate no failure. */
-  private static void sendObservation(
-      Exchange exchange, NodeEnvironment environment, TopologyService service)
-      throws IOException, InterruptedException {
-    exchange.sendJson(
-        200,
-        exchange.awaitResult(
-            service
-                .observeCluster()
-                .thenCombine(
-                    PeerCopyMonitor.fetchUncopiedJoiningNodes(environment),
-                    ClusterObservation::markNotReady)));
-  }
 
   private static void publishTopology(Exchange exchange, TopologyService service)
       throws IOException, InterruptedException {

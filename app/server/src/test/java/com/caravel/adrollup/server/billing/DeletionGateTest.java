@@ -1,5 +1,9 @@
 package com.caravel.adrollup.server.billing;
 
+import com.caravel.adrollup.metadata.DocumentSnapshot;
+import com.caravel.adrollup.metadata.Ledger;
+import com.caravel.adrollup.metadata.Revision;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.metadata.DocumentId;
@@ -17,8 +21,6 @@ import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.transport.paxos.PaxosProposer;
-import com.caravel.adrollup.transport.paxos.PaxosProtocol;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.OutputStream;
 import java.net.Socket;
@@ -30,9 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -127,23 +127,24 @@ class DeletionGateTest {
   }
 
   @Test
-  void pendingLedgerVoteIsDecidedBeforeAPurge(@TempDir Path root) throws Exception {
-    assertPendingVoteIsDecided(root, 1);
+  void pendingAppendCannotFollowTheCheckBeforeAPurge(@TempDir Path root) throws Exception {
+    assertPendingAppendIsFenced(root, 1);
   }
 
   @Test
-  void pendingFirstLedgerVoteIsDecidedBeforeAPurge(@TempDir Path root) throws Exception {
-    assertPendingVoteIsDecided(root, 0);
+  void pendingFirstAppendCannotFollowTheCheckBeforeAPurge(@TempDir Path root) throws Exception {
+    assertPendingAppendIsFenced(root, 0);
   }
 
   @Test
-  void firstAppendThatBeganBeforeAPurgeAddsNoEntry(@TempDir Path root) throws Exception {
-    try (BillingCluster cluster = new BillingCluster(root)) {
+  void firstAppendThatBeganBeforeAPurgeAddsNoEntry(@TempDir Path root) throws Exception { try (BillingCluster cluster = new BillingCluster(root)) {
+DocumentStore documents = cluster.nodes.getContext("central-1").getComponent(DocumentStore.class);
+DocumentSnapshot snapshot = documents.readSnapshot();
       cluster.installSetting(RetentionSettings.PURGING_ADVERTISERS.key(), "7");
       cluster.fetchJson("central-2", "/v1/unbilled?advertiser=7", null);
       cluster.installSetting(RetentionSettings.PURGING_ADVERTISERS.key(), "");
 
-      assertThat(chooseEntry(cluster, 1, "delayed")).isNotEqualTo("delayed");
+      assertThat(new Ledger(documents).appendEntry(snapshot, "delayed", List.of())).isFalse();
 
       Map<String, String> request = Map.of("from", "2026-03-01", "to", "2026-04-01");
       String id = cluster.fetchJson("central-1", "/v1/statements", request).get("id").asText();
@@ -193,8 +194,8 @@ class DeletionGateTest {
     }
   }
 
-  /** Leaves the vote after entryCount entries as a coordinator does that is killed during it. */
-  private static void assertPendingVoteIsDecided(Path root, int entryCount) throws Exception {
+  /** Delays the append after entryCount entries, as a coordinator does that is paused. */
+  private static void assertPendingAppendIsFenced(Path root, int entryCount) throws Exception {
     try (BillingCluster cluster = new BillingCluster(root)) {
       DocumentStore documents =
           cluster.nodes.getContext("central-1").getComponent(DocumentStore.class);
@@ -220,7 +221,7 @@ class DeletionGateTest {
                   "data_loss",
                   List.of()));
       String id = DocumentId.computeDigest(content);
-      documents.putDocument("statement-content", id, 0, content);
+      
       String entry =
           Json.MAPPER.writeValueAsString(
               Map.of(
@@ -232,30 +233,17 @@ class DeletionGateTest {
                   "2026-04-02T00:00:00Z",
                   "period",
                   period));
-      chooseEntry(cluster, entryCount + 1L, entry);
+      DocumentSnapshot snapshot = documents.readSnapshot();
 
       cluster.installSetting(RetentionSettings.PURGING_ADVERTISERS.key(), "7");
       cluster.fetchJson("central-2", "/v1/unbilled?advertiser=7", null);
 
-      assertThat(cluster.fetchJson("central-2", "/v1/statements", null).findValuesAsText("id"))
-          .hasSize(entryCount + 1)
-          .contains(id);
+      List<Revision> attachments = List.of(Revision.create("statement-content", id, 0, content));
+ assertThat(new Ledger(documents).appendEntry(snapshot, entry, attachments)).isFalse();
+ assertThat(cluster.fetchJson("central-2", "/v1/statements", null).findValuesAsText("id")).hasSize(entryCount);
     }
   }
 
-  private static String chooseEntry(BillingCluster cluster, long sequence, String entry)
-      throws Exception {
-    NodeEnvironment central = cluster.nodes.getContext("central-1").getEnvironment();
-    PaxosProposer proposer = new PaxosProposer(central, new PaxosProtocol("ledger"));
-    Supplier<CompletableFuture<String>> round =
-        () ->
-            proposer.chooseValue(
-                PaxosProtocol.getAcceptors(central.topology()), sequence, entry, String.class);
-    // A new proposer learns the acceptors' ballots only from its first round.
-    return Futures.await(
-        Futures.composeOn(
-            central.loop(), () -> round.get().exceptionallyCompose(_ -> round.get())));
-  }
 
   private static JsonNode createApril(BillingCluster cluster, String marchId) throws Exception {
     Map<String, String> request =

@@ -3,7 +3,6 @@ package com.caravel.adrollup.server.billing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -133,10 +132,7 @@ class ExpiredDayReconciliationTest {
     cluster.nodes.startNode(FAULTY_NODE, Features.ALL);
     TestCluster.waitUntil(
         () -> cluster.nodes.getContext(FAULTY_NODE).collectNotReadyReasons().isEmpty());
-    for (String node : CENTRAL_NODES) {
-      TestCluster.waitUntil(
-          cluster.nodes.getContext(node).getComponent(DocumentStore.class)::hasCopiedAllPeers);
-    }
+    
   }
 
   private void publishFloor() throws Exception {

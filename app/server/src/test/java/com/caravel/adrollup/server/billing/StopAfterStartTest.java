@@ -25,7 +25,7 @@ class StopAfterStartTest {
       cluster.stopNode("central-3");
 
       DocumentStore documents = cluster.getContext("central-1").getComponent(DocumentStore.class);
-      assertThat(documents.listCompletely("statement")).isEmpty();
+      assertThat(documents.readSnapshot().listIds("statement")).isEmpty();
     }
   }
 

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.server.metadata;
 
+import com.caravel.adrollup.metadata.MetadataLog;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -109,7 +111,7 @@ class CatalogTest {
           .contains("Second", "\"9223372036854775807\":\"<b>Winter</b>\"");
 
       try (Stream<Path> files =
-          Files.list(Path.of(cluster.readConfig("central-3").dataDir(), "documents", "v1"))) {
+          Files.list(Path.of(cluster.readConfig("central-3").dataDir(), "metadata", "segments"))) {
         for (Path file : files.toList()) {
           Files.writeString(file, "{\"id\": 7, \"name\": \"Corrupt\"}");
         }
@@ -181,9 +183,9 @@ class CatalogTest {
   void entryWithAWithdrawnZoneIsReadAndReplaced(@TempDir Path root) throws Exception {
     try (TestCluster cluster = startCatalogNodes(root)) {
       DocumentStore documents = cluster.getContext("central-1").getComponent(DocumentStore.class);
-      documents.broadcastDocument(
+      documents.putDocument(
           "catalog", "7", 1, Json.toBytes(Map.of("id", "7", "time_zone", "Asia/Newcity")));
-      documents.broadcastDocument(
+      documents.putDocument(
           FormerZones.DOCUMENT_KIND,
           "7",
           1,
@@ -201,7 +203,8 @@ class CatalogTest {
   void simultaneousUploadsDoNotBothGiveAFirstCurrency(@TempDir Path root) throws Exception {
     try (TestCluster cluster = startCatalogNodes(root);
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      // Each upload stores 30 other entries between its check and its entry for advertiser 7.
+      // The uploads have only advertiser 7 in common.
+
       List<Callable<String>> uploads = new ArrayList<>();
       Map.of(1, "JPY", 2, "USD")
           .forEach(
@@ -226,36 +229,14 @@ class CatalogTest {
 
       assertThat(executor.invokeAll(uploads))
           .map(Future::resultNow)
-          .contains("409 currency_changed")
-          .isSubsetOf("200", "409 currency_changed");
+          .containsExactlyInAnyOrder("200", "409 currency_changed");
+ // The refused upload has stored none of its entries.
+ assertThat(cluster.getContext("central-3").getComponent(AdvertiserCatalog.class).listAllEntries()).hasSize(31);
       assertThat(List.of(uploads.getFirst().call(), uploads.getLast().call()))
           .containsExactlyInAnyOrder("200", "409 currency_changed");
     }
   }
 
-  @Test
-  void unfinishedUploadConflictsOnlyWithAnotherCurrency(@TempDir Path root) throws Exception {
-    try (TestCluster cluster = startCatalogNodes(root)) {
-      cluster
-          .getContext("central-2")
-          .getComponent(DocumentStore.class)
-          .broadcastOwnDocument(
-              "currency-claims",
-              Json.toBytes(Map.of("format_version", 1, "currencies", Map.of("7", "JPY", "8", ""))));
-      cluster.stopNode("central-2");
-
-      assertThat(
-              uploadCatalog(cluster, "{\"advertisers\": [{\"id\": 8, \"currency\": \"USD\"}]}")
-                  .statusCode())
-          .isEqualTo(200);
-      String inEuros = "{\"advertisers\": [{\"id\": 7, \"currency\": \"EUR\"}]}";
-      assertThat(TestCluster.getOutcome(uploadCatalog(cluster, inEuros)))
-          .isEqualTo("409 currency_changed");
-      assertThat(uploadCatalog(cluster, "?relabel_unbilled=true", inEuros).statusCode())
-          .isEqualTo(200);
-      assertThat(uploadCatalog(cluster, inEuros).statusCode()).isEqualTo(200);
-    }
-  }
 
   @Test
   void uploadOfMoreEntriesThanTheHeapAllowsIsRefused(@TempDir Path root) throws Exception {
@@ -275,7 +256,6 @@ class CatalogTest {
           new AdvertiserCatalog(
               node.getComponent(DocumentStore.class),
               node.getEnvironment().clock(),
-              "central-1",
               /* entryLimit= */ 2);
       List<UploadedEntry> entries =
           List.of(
@@ -387,15 +367,13 @@ class CatalogTest {
 
   private static TestCluster startCatalogNodes(Path root) throws Exception {
     TestCluster cluster = new TestCluster(root, "http");
-    List<DocumentStore> stores = new ArrayList<>();
+    List<MetadataLog> logs = new ArrayList<>();
     for (NodeSpec node : cluster.getDirectory().readTopology().getCentralNodes()) {
-      stores.add(
+      logs.add(
           cluster
               .startNode(node.name(), List.of(new MetadataFeature()))
               .getContext()
-              .getComponent(DocumentStore.class));
-    }
-    TestCluster.waitUntil(() -> stores.stream().allMatch(DocumentStore::hasCopiedAllPeers));
+              .getComponent(MetadataLog.class)); } TestCluster.waitUntil(() -> logs.stream().allMatch(log -> log.isCaughtUp() && log.getStatus().awaitedImports().isEmpty()));
     return cluster;
   }
 

@@ -1,8 +1,10 @@
 package com.caravel.adrollup.metadata.catalog;
 
+import com.caravel.adrollup.metadata.DocumentSnapshot;
+import com.caravel.adrollup.metadata.Revision;
+
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
-import com.caravel.adrollup.metadata.catalog.CurrencyClaims.Claim;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
@@ -15,7 +17,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,14 +25,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The entries that the operator has uploaded, one document per advertiser. Thread-safe; blocks. */
 public final class AdvertiserCatalog {
   public static final String DOCUMENT_KIND = "catalog";
 
-  private static final String DEFAULT_ZONE_ID = "UTC";
+  private static final List<String> UPLOADED_KINDS = List.of(DOCUMENT_KIND, FormerCurrencies.DOCUMENT_KIND, FormerZones.DOCUMENT_KIND);
+private static final String DEFAULT_ZONE_ID = "UTC";
 
   /** A longer name of an advertiser is read from its file each time. */
   private static final int MAX_CACHED_NAME_LENGTH = 100;
@@ -58,20 +59,19 @@ public final class AdvertiserCatalog {
   private final DocumentStore documents;
   private final Clock clock;
   private final long entryLimit;
-  private final CurrencyClaims claims;
+  
   private final Map<String, Summary> summariesById = new ConcurrentHashMap<>();
 
-  public AdvertiserCatalog(DocumentStore documents, Clock clock, String nodeName) {
+  public AdvertiserCatalog(DocumentStore documents, Clock clock) {
     this(
         documents,
         clock,
-        nodeName,
         MemoryBudget.getRemainderBytes() / HEAP_REMAINDER_DIVISOR / HEAP_BYTES_PER_ENTRY);
   }
 
-  public AdvertiserCatalog(DocumentStore documents, Clock clock, String nodeName, long entryLimit) {
+  public AdvertiserCatalog(DocumentStore documents, Clock clock, long entryLimit) {
     this.entryLimit = entryLimit;
-    claims = new CurrencyClaims(documents, nodeName);
+    
     this.documents = documents;
     this.clock = clock;
   }
@@ -79,7 +79,7 @@ public final class AdvertiserCatalog {
   /** Throws {@code catalog_too_large} if {@link #putEntries} would, whatever the upload's ids. */
   public void checkUploadSize(long entryCount) throws IOException, InterruptedException {
     if (entryCount > entryLimit) {
-      checkEntryCount(documents.listCompletely(DOCUMENT_KIND).size(), entryCount);
+      checkEntryCount(documents.readSnapshot().listIds(DOCUMENT_KIND).size(), entryCount);
     }
   }
 
@@ -98,9 +98,8 @@ public final class AdvertiserCatalog {
   }
 
   /**
-   * Replaces the entries of the given advertisers, and leaves the others as they are. It needs all
-   * central nodes but one, so that it follows every completed upload. The caller serializes this
-   * node's calls.
+   * Replaces the entries of the given advertisers, and leaves the others as they are. It commits all
+   * of them or none.
    *
    * @param rawFloorMs the raw floor, before which a change of time zone has no effect on rollups
    * @throws ServiceException {@code currency_changed} if an entry would change or remove a
@@ -108,46 +107,41 @@ public final class AdvertiserCatalog {
    */
   public void putEntries(List<UploadedEntry> uploads, CurrencyChange change, long rawFloorMs)
       throws IOException, InterruptedException {
-    List<AdvertiserEntry> entries = uploads.stream().map(UploadedEntry::getSummary).toList();
     Set<String> ids = new HashSet<>();
-    for (AdvertiserEntry entry : entries) {
-      if (!ids.add(entry.id())) {
-        throw ServiceException.invalidRequest(
-            "duplicate_advertiser", "advertisers lists id=%s twice".formatted(entry.id()));
-      }
-    }
-    List<DocumentId> revisions = documents.listCompletely(DOCUMENT_KIND);
-    List<AdvertiserEntry> storedEntries =
-        readSummaries(revisions, id -> ids.contains(id.toString()));
+ for (UploadedEntry upload : uploads) { if (!ids.add(upload.getSummary().id())) {
+ throw ServiceException.invalidRequest("duplicate_advertiser", "advertisers lists id=%s twice".formatted(upload.getSummary().id())); } }
+    DocumentSnapshot snapshot;
+    do {
+      snapshot = documents.readSnapshot();
+    } while (!documents.commitRevisions(snapshot, UPLOADED_KINDS, planUpload(snapshot, uploads, change, rawFloorMs)));
+    // Reports read each node's own copy.
+    var _ = documents.distributeWrites();
+  }
+
+  private List<Revision> planUpload(DocumentSnapshot snapshot, List<UploadedEntry> uploads, CurrencyChange change, long rawFloorMs)
+      throws IOException, InterruptedException {
+    List<AdvertiserEntry> entries = uploads.stream().map(UploadedEntry::getSummary).toList();
+    List<AdvertiserEntry> storedEntries = readSummaries(
+        entries.stream().map(entry -> snapshot.findRevision(DOCUMENT_KIND, entry.id())).filter(Objects::nonNull).toList(), _ -> true);
+    long storedCount = snapshot.listIds(DOCUMENT_KIND).size();
     if (entries.size() > storedEntries.size()) {
-      checkEntryCount(
-          revisions.size(), (long) revisions.size() + entries.size() - storedEntries.size());
+      checkEntryCount(storedCount, storedCount + entries.size() - storedEntries.size());
     }
-    Map<String, FormerCurrencies> formerById = planFormerCurrencies(entries, storedEntries, change);
-    long minVersion =
-        Stream.concat(
-                revisions.stream(), documents.listCompletely(CurrencyClaims.DOCUMENT_KIND).stream())
+    // The time orders this upload after those of another lineage that the log has yet to import.
+    long version = UPLOADED_KINDS.stream().flatMap(kind -> snapshot.listIds(kind).stream())
             .mapToLong(id -> id.version() + 1)
-            .reduce(0, Math::max);
-    // The time orders this upload after a failed one, whose only copy may be unreachable.
-    long version = Math.max(minVersion, clock.getWallTimeMs());
-    claimCurrencies(
-        Claim.of(version, !(change instanceof CurrencyChange.None), entries), minVersion);
-    // These precede the entries, so that no reader gives earlier times an entry's new currency.
-    for (var former : formerById.entrySet()) {
-      documents.broadcastDocument(
-          FormerCurrencies.DOCUMENT_KIND,
-          former.getKey(),
-          version,
-          Json.toBytes(former.getValue()));
-    }
+            .reduce(clock.getWallTimeMs(), Math::max);
+    List<Revision> revisions = new ArrayList<>();
+    planFormerCurrencies(snapshot, entries, storedEntries, change)
+        .forEach((id, former) -> revisions.add(Revision.create(FormerCurrencies.DOCUMENT_KIND, id, version, Json.toBytes(former))));
     if (rawFloorMs != RetentionSettings.NO_FLOOR) {
-      recordFormerZones(entries, storedEntries, rawFloorMs, version);
+      planFormerZones(snapshot, entries, storedEntries, rawFloorMs)
+          .forEach((id, former) -> revisions.add(Revision.create(FormerZones.DOCUMENT_KIND, id, version, Json.toBytes(former))));
     }
     for (UploadedEntry upload : uploads) {
-      documents.broadcastDocument(
-          DOCUMENT_KIND, upload.getSummary().id(), version, upload.encodeContent());
+      revisions.add(Revision.create(DOCUMENT_KIND, upload.getSummary().id(), version, upload.encodeContent()));
     }
+    return revisions;
   }
 
   /** Opens the JSON of advertiser's entry, which has only an id if none was uploaded. */
@@ -168,7 +162,7 @@ public final class AdvertiserCatalog {
    * Works like {@link #listEntries}, but throws unless the result reflects every completed upload.
    */
   public List<AdvertiserEntry> listAllEntries() throws IOException, InterruptedException {
-    return readSummaries(documents.listCompletely(DOCUMENT_KIND), _ -> true);
+    return readSummaries(documents.readSnapshot().listIds(DOCUMENT_KIND), _ -> true);
   }
 
   /**
@@ -176,7 +170,7 @@ public final class AdvertiserCatalog {
    */
   public Map<Long, FormerCurrencies> readAllFormerCurrencies()
       throws IOException, InterruptedException {
-    return readFormerCurrencies(documents.listCompletely(FormerCurrencies.DOCUMENT_KIND));
+    return readFormerCurrencies(documents.readSnapshot().listIds(FormerCurrencies.DOCUMENT_KIND));
   }
 
   /** Reads revisions, or the successors that have replaced them meanwhile. */
@@ -247,43 +241,14 @@ public final class AdvertiserCatalog {
     }
   }
 
-  /** Publishes claim, and withdraws it if an upload through another node conflicts with it. */
-  private void claimCurrencies(Claim claim, long minVersion)
-      throws IOException, InterruptedException {
-    try {
-      claims.publishClaim(claim);
-      // A node replaces its claim only after its entries are stored, so those are read last.
-      Collection<Claim> otherClaims = claims.listOtherClaims(claim, minVersion);
-      Map<String, Long> storedVersions = new HashMap<>();
-      for (DocumentId revision : documents.listCompletely(DOCUMENT_KIND)) {
-        if (claim.currencies().containsKey(revision.name())) {
-          storedVersions.put(revision.name(), revision.version());
-          claim.checkCompatible(
-              Claim.of(revision.version(), false, List.of(readSummary(revision).entry())),
-              revision.name());
-        }
-      }
-      for (Claim other : otherClaims) {
-        for (String advertiser : claim.currencies().keySet()) {
-          if (other.version() >= storedVersions.getOrDefault(advertiser, 0L)) {
-            claim.checkCompatible(other, advertiser);
-          }
-        }
-      }
-    } catch (ServiceException e) {
-      claims.withdrawClaim(claim);
-      throw e;
-    }
-  }
 
   /** Returns the new history of each advertiser whose currency entries change or remove. */
-  private Map<String, FormerCurrencies> planFormerCurrencies(
-      List<AdvertiserEntry> entries, List<AdvertiserEntry> storedEntries, CurrencyChange change)
+  private Map<String, FormerCurrencies> planFormerCurrencies(DocumentSnapshot snapshot, List<AdvertiserEntry> entries, List<AdvertiserEntry> storedEntries, CurrencyChange change)
       throws IOException, InterruptedException {
     Map<String, AdvertiserEntry> entriesById = new HashMap<>();
     entries.forEach(entry -> entriesById.put(entry.id(), entry));
     Map<Long, FormerCurrencies> storedFormer =
-        change instanceof CurrencyChange.From ? readAllFormerCurrencies() : Map.of();
+        change instanceof CurrencyChange.From ? readFormerCurrencies(snapshot.listIds(FormerCurrencies.DOCUMENT_KIND)) : Map.of();
     Map<String, FormerCurrencies> formerById = new HashMap<>();
     for (AdvertiserEntry stored : storedEntries) {
       String currency = Objects.requireNonNull(entriesById.get(stored.id())).currency();
@@ -332,39 +297,33 @@ public final class AdvertiserCatalog {
             .formatted(from.time().node().asText()));
   }
 
-  private void recordFormerZones(
-      List<AdvertiserEntry> entries,
-      List<AdvertiserEntry> storedEntries,
-      long rawFloorMs,
-      long version)
-      throws IOException, InterruptedException {
+  /** Returns the new history of each advertiser whose time zone entries change. */
+  private Map<String, FormerZones> planFormerZones(DocumentSnapshot snapshot, List<AdvertiserEntry> entries, List<AdvertiserEntry> storedEntries, long rawFloorMs) throws IOException {
     Map<String, String> zonesById = new HashMap<>();
     storedEntries.forEach(stored -> zonesById.put(stored.id(), getZoneId(stored)));
+    Map<String, FormerZones> formerById = new HashMap<>();
     for (AdvertiserEntry entry : entries) {
       String formerZone = zonesById.getOrDefault(entry.id(), DEFAULT_ZONE_ID);
       if (!formerZone.equals(getZoneId(entry))) {
-        FormerZones zones =
-            FormerZones.decode(documents.getDocument(FormerZones.DOCUMENT_KIND, entry.id()))
-                .addZone(rawFloorMs, formerZone);
-        documents.broadcastDocument(
-            FormerZones.DOCUMENT_KIND, entry.id(), version, Json.toBytes(zones));
+        DocumentId revision = snapshot.findRevision(FormerZones.DOCUMENT_KIND, entry.id());
+        byte[] content = revision == null ? null : documents.readContent(snapshot, revision);
+        formerById.put(entry.id(), FormerZones.decode(content).addZone(rawFloorMs, formerZone));
       }
     }
+    return formerById;
   }
+
 
   private static String getZoneId(AdvertiserEntry entry) {
     return Objects.requireNonNullElse(entry.timeZone(), DEFAULT_ZONE_ID);
   }
 
-  /** A listed advertiser has no revision while its corrupt file is being replaced. */
-  private DocumentId findRevision(String id) throws IOException, InterruptedException {
-    if (documents.findStoredRevision(DOCUMENT_KIND, id).isEmpty()) {
-      var _ = documents.listDocuments(DOCUMENT_KIND);
-    }
+  private DocumentId findRevision(String id) throws IOException {
     return documents
         .findStoredRevision(DOCUMENT_KIND, id)
-        .orElseThrow(() -> new IOException("No reachable node has the entry of advertiser=" + id));
+        .orElseThrow(() -> new IOException("This node has lost the entry of advertiser=" + id));
   }
+
 
   private InputStream openRevision(DocumentId revision) throws IOException, InterruptedException {
     InputStream content = documents.openLocalContent(revision);

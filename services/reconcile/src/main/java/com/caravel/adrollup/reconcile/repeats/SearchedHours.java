@@ -1,6 +1,5 @@
 package com.caravel.adrollup.reconcile.repeats;
 
-import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.reconcile.VersionedDocuments;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The results of the search for repeats in one UTC month, stored as a replicated JSON document. */
 record SearchedHours(int formatVersion, long version, Map<Long, Hour> hoursByStartMs) {
   private static final int FORMAT_VERSION = 1;
-  private static final String DOCUMENT_KIND = DocumentId.REPEATS_KIND;
+  private static final String DOCUMENT_KIND = "repeats";
 
   /** The advertisers with an event that was related to another when the hour had digest. */
   record Hour(HourDigest digest, Set<Long> advertisers) {}

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.testing.simulation.cluster;
 
+import java.io.IOException;
+import com.caravel.adrollup.metadata.MetadataLog;
+
 import com.caravel.adrollup.control.TopologyService;
 import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.model.topology.HashRange;
@@ -75,8 +78,16 @@ public final class SimulatedNode {
       log = new SiteLog(environment);
       var _ = log.start();
     } else {
+      MetadataLog metadataLog;
+      try {
+        metadataLog = new MetadataLog(environment, () -> {});
+      } catch (IOException | UncheckedIOException e) {
+        machine.kill();
+        return;
+      }
+      metadataLog.start();
       central = new CentralProcess(environment, archive);
-      topologyService = new TopologyService(environment, central.getMirror().getDiskRegistry());
+      topologyService = new TopologyService(environment, central.getMirror().getDiskRegistry(), metadataLog);
       environment.loop().haltOnFailure(topologyService.start());
     }
   }

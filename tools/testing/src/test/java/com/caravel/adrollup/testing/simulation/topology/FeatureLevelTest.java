@@ -1,5 +1,8 @@
 package com.caravel.adrollup.testing.simulation.topology;
 
+import com.caravel.adrollup.metadata.MetadataLog;
+import java.io.UncheckedIOException;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -54,7 +57,7 @@ class FeatureLevelTest {
   @Test
   void raisesTheLevelOnlyWhenEveryNodeSupportsIt() {
     ClusterObservation observation =
-        simulation.await(new TopologyService(node, new DiskRegistry(node)).observeCluster());
+        simulation.await(createService(node).observeCluster());
     Map<String, Build> builds = new TreeMap<>();
     LEVEL_1.nodes().forEach(spec -> builds.put(spec.name(), Build.CURRENT));
     Step.Publish step = (Step.Publish) new RaiseFeatureLevel(3, builds).planStep(observation);
@@ -82,7 +85,7 @@ class FeatureLevelTest {
     assertThatThrownBy(
             () ->
                 simulation.await(
-                    new TopologyService(node, new DiskRegistry(node))
+                    createService(node)
                         .publishTopology(raised.withSettings(createSettings(1)), true)))
         .hasMessageContaining("feature_level=1 is not between");
   }
@@ -109,7 +112,7 @@ class FeatureLevelTest {
     assertThatThrownBy(
             () ->
                 simulation.await(
-                    new TopologyService(node, new DiskRegistry(node)).publishTopology(zoned, true)))
+                    createService(node).publishTopology(zoned, true)))
         .hasMessageContaining("zone=a needs feature_level=3");
   }
 
@@ -123,7 +126,7 @@ class FeatureLevelTest {
             .build();
     Simulation upgraded = new Simulation(1, removed.withSettings(createSettings(2)));
     NodeEnvironment central = upgraded.getMachine("central-1").start();
-    TopologyService service = new TopologyService(central, new DiskRegistry(central));
+    TopologyService service = createService(central);
     List<NodeSpec> formerNodes =
         before.groups().getLast().nodes().stream().map(before::getNode).toList();
     Step step =
@@ -169,4 +172,9 @@ class FeatureLevelTest {
   private static Settings createSettings(int level) {
     return Settings.DEFAULTS.with(FeatureLevel.SETTING.key(), Integer.toString(level));
   }
+
+private static TopologyService createService(NodeEnvironment environment) {
+ try { return new TopologyService(environment, new DiskRegistry(environment), new MetadataLog(environment, () -> {})); }
+ catch (IOException e) { throw new UncheckedIOException(e); }
+}
 }

@@ -1,0 +1,163 @@
+package com.caravel.adrollup.metadata;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import com.caravel.adrollup.transport.Futures;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.stream.Stream;
+import com.caravel.adrollup.transport.WorkerPool;
+
+/**
+ * Moves this node's documents from outside the log into it: those of an earlier release, of a
+ * restore, of an earlier lineage's log, and the {@link LocalDocuments} that it wrote itself. Every
+ * step can be repeated. Event loop only.
+ *
+ * <p>Until the log is {@link LogHead#migrated}, the highest revision of each document wins, and no
+ * request reads through the quorum. A node that imports later replaces no document but its own, and
+ * its ledger entries become displaced ones, which are appended only if they bill nothing twice.
+ */
+final class DocumentImporter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DocumentImporter.class);
+  private static final int MAX_CHUNK_BYTES = 16 << 20;
+  private static final int MAX_CHUNK_REVISIONS = 50_000;
+
+  /** Release 0.3.0 used these to order simultaneous uploads. */
+  private static final String OBSOLETE_KIND = "currency-claims";
+
+  private final NodeEnvironment environment;
+  private final LogReplica replica;
+  private final SegmentFiles files;
+  private final LocalDocuments localDocuments;
+  private final LogClient client;
+  private final Runnable readGuard;
+
+  DocumentImporter(
+      NodeEnvironment environment,
+      LogReplica replica,
+      SegmentFiles files,
+      LocalDocuments localDocuments,
+      LogClient client,
+      Runnable readGuard) {
+    this.environment = environment;
+    this.replica = replica;
+    this.files = files;
+    this.localDocuments = localDocuments;
+    this.client = client;
+    this.readGuard = readGuard;
+  }
+
+  CompletableFuture<?> importDocuments() {
+    LogReplica.View view = replica.getView();
+    if (view.head().hasImported(environment.nodeName())
+        && localDocuments.isEmpty()
+        && view.unimported().getSegments().isEmpty()) {
+      return CompletableFuture.allOf();
+    }
+    return Futures.repeatWhile(environment.loop(), () -> client.readCommitted().thenCompose(this::importNextChunk));
+  }
+
+  /** Returns whether another step follows. */
+  private CompletableFuture<Boolean> importNextChunk(LogReplica.View view) {
+    // This follows the read, so it is for the lineage of view or a later one.
+    readGuard.run();
+    List<DocumentId> localIds = localDocuments.listIds("");
+    return environment
+        .loop()
+        .offload(WorkerPool.DISK, () -> planChunk(view, localIds))
+        .thenCompose(revisions -> revisions.isEmpty() ? finishImport(view, localIds) : writeChunk(view, revisions));
+  }
+
+  private CompletableFuture<Boolean> writeChunk(LogReplica.View view, List<Revision> revisions) {
+    List<String> readSubjects =
+        Stream.concat(Stream.of(LogHead.MIGRATION), revisions.stream().map(revision -> revision.getId().kind()))
+            .distinct()
+            .toList();
+    return client.prepareWrite(view.head().index(), readSubjects, revisions).thenCompose(client::submitChange).thenApply(_ -> true);
+  }
+
+  private CompletableFuture<Boolean> finishImport(LogReplica.View view, List<DocumentId> localIds) {
+    if (!view.head().hasImported(environment.nodeName())) {
+      return client.submitChange(new Change.FinishImport(view.head().index(), environment.nodeName())).thenApply(_ -> true);
+    }
+    return replica
+        .dropUnimported(view.unimported())
+        .thenCompose(
+            _ ->
+                environment
+                    .loop()
+                    .offload(
+                        WorkerPool.DISK,
+                        () -> {
+                          localDocuments.deleteRevisions(localIds);
+                          return false;
+                        }));
+  }
+
+  private List<Revision> planChunk(LogReplica.View view, List<DocumentId> localIds) throws IOException {
+    List<DocumentId> sourceIds = new ArrayList<>(localIds);
+    view.unimported().getKinds().forEach(kind -> sourceIds.addAll(view.unimported().listIds(kind)));
+    sourceIds.removeIf(id -> id.kind().equals(OBSOLETE_KIND));
+    // No ledger entry precedes its statement.
+    sourceIds.sort(Comparator.comparing(id -> id.kind().endsWith(Ledger.DOCUMENT_KIND)));
+    // One revision of each document, so that the next chunk compares another with it.
+    Map<String, Revision> revisionsByKey = new LinkedHashMap<>();
+    long byteCount = 0;
+    for (DocumentId sourceId : sourceIds) {
+      DocumentId stored = view.documents().findRevision(sourceId.kind(), sourceId.name());
+      DocumentId targetId = selectTargetId(sourceId, stored, view.head().migrated());
+      if (targetId == null
+          || revisionsByKey.containsKey(targetId.getKey())
+          || !targetId.supersedes(view.documents().findRevision(targetId.kind(), targetId.name()))) {
+        continue;
+      }
+      byte[] content = readSourceContent(view, sourceId);
+      if (content == null) {
+        continue;
+      }
+      revisionsByKey.put(targetId.getKey(), new Revision(targetId, content));
+      if (stored != null && Ledger.isDisplacedBy(stored, targetId) && targetId.equals(sourceId)) {
+        DocumentId displacedId = Ledger.createDisplacedId(stored);
+        Segment.Location location = Objects.requireNonNull(view.documents().findLocation(stored));
+        revisionsByKey.put(displacedId.getKey(), new Revision(displacedId, files.readContent(location)));
+      }
+      byteCount += content.length;
+      if (byteCount >= MAX_CHUNK_BYTES || revisionsByKey.size() >= MAX_CHUNK_REVISIONS) {
+        break;
+      }
+    }
+    return List.copyOf(revisionsByKey.values());
+  }
+
+  /** Returns the id under which the log takes sourceId unless it has a newer revision, or null. */
+  private @Nullable DocumentId selectTargetId(DocumentId sourceId, @Nullable DocumentId stored, boolean isLate) {
+    if (!isLate || sourceId.name().equals(environment.nodeName())) {
+      return stored != null && Ledger.isDisplacedBy(sourceId, stored) ? Ledger.createDisplacedId(sourceId) : sourceId;
+    } else if (!sourceId.kind().equals(Ledger.DOCUMENT_KIND)) {
+      return stored == null ? sourceId : null;
+    }
+    return stored != null && stored.digest().equals(sourceId.digest()) ? null : Ledger.createDisplacedId(sourceId);
+  }
+
+  /** Returns null for a corrupt revision, of which other nodes have copies. */
+  private byte @Nullable [] readSourceContent(LogReplica.View view, DocumentId id) throws IOException {
+    Segment.Location location = view.unimported().findLocation(id);
+    try {
+      return location == null ? localDocuments.readContent(id) : files.readContent(location);
+    } catch (IOException e) {
+      if (!SegmentFiles.isCorruption(e)) {
+        throw e;
+      }
+      LOGGER.error("This node does not import its copy of document={}: {}", id, e.toString());
+      return null;
+    }
+  }
+}

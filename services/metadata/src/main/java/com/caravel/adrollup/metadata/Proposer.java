@@ -1,0 +1,145 @@
+package com.caravel.adrollup.metadata;
+
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import com.caravel.adrollup.transport.Empty;
+import com.caravel.adrollup.transport.Futures;
+import java.util.List;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+
+/**
+ * Commits the changes that nodes submit to this one, several in each entry. Clients select the same
+ * proposer while they reach the same voters; competing ones cost only time. Event loop only.
+ */
+final class Proposer {
+  private static final int MAX_QUEUED_CHANGES = 1_000;
+  private static final int MAX_ROUND_COUNT = 4;
+  private static final int MAX_BACKOFF_MS = 100;
+
+  private record PendingChange(Change change, CompletableFuture<LogProtocol.Outcome> outcome) {}
+
+  private final NodeEnvironment environment;
+  private final LogReplica replica;
+  private final SegmentStore segments;
+  private final List<PendingChange> queue = new ArrayList<>();
+  private boolean hasRunningBatch;
+  private long highestRound;
+
+  Proposer(NodeEnvironment environment, LogReplica replica, SegmentStore segments) {
+    this.environment = environment;
+    this.replica = replica;
+    this.segments = segments;
+    environment
+        .rpc()
+        .register(
+            LogProtocol.SUBMIT,
+            (caller, request) -> submitChange(caller.nodeName(), request.body().change()).thenApply(Message::of));
+  }
+
+  private CompletableFuture<LogProtocol.Outcome> submitChange(String client, Change change) {
+    LogHead head = replica.getHead();
+    // This saves the copy of a segment. The other conflicts depend on the head being current.
+    if (change instanceof Change.Write && !new EntryBuilder(head, environment.topology()).applyChange(change)) {
+      return CompletableFuture.completedFuture(new LogProtocol.Outcome(false, head));
+    }
+    return segments
+        .fetchSegments(change.listNewSegments(), List.of(client))
+        .thenCompose(
+            _ -> {
+              if (queue.size() >= MAX_QUEUED_CHANGES) {
+                throw LogProtocol.createUnavailableError(
+                    "node=%s has %d queued changes".formatted(environment.nodeName(), queue.size()));
+              }
+              var pending = new PendingChange(change, new CompletableFuture<>());
+              queue.add(pending);
+              startNextBatch();
+              return pending.outcome();
+            });
+  }
+
+  private void startNextBatch() {
+    if (hasRunningBatch || queue.isEmpty()) {
+      return;
+    }
+    hasRunningBatch = true;
+    List<PendingChange> batch = List.copyOf(queue);
+    queue.clear();
+    var _ =
+        Futures.invokeSafely(() -> commitBatch(batch, MAX_ROUND_COUNT))
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (failure != null) {
+                    batch.forEach(pending -> pending.outcome().completeExceptionally(failure));
+                  }
+                  hasRunningBatch = false;
+                  startNextBatch();
+                },
+                environment.loop());
+  }
+
+  private CompletableFuture<Void> commitBatch(List<PendingChange> batch, int remainingRoundCount) {
+    LogHead base = replica.getHead();
+    EntryBuilder builder = new EntryBuilder(base, environment.topology());
+    List<Boolean> results = batch.stream().map(pending -> builder.applyChange(pending.change())).toList();
+    LogHead candidate = builder.buildEntry();
+    if (candidate == null) {
+      completeBatch(batch, results, base);
+      return CompletableFuture.allOf();
+    } else if (remainingRoundCount == 0) {
+      throw LogProtocol.createUnavailableError("Other nodes are committing changes to the metadata log");
+    }
+    PaxosRound round = new PaxosRound(environment, replica, base, ++highestRound);
+    return round
+        .chooseEntry(candidate)
+        .thenCompose(decision -> announceDecision(decision, base).thenApply(_ -> decision.head().equals(candidate)))
+        .exceptionallyCompose(
+            failure -> {
+              boolean isPreempted = round.isPreempted();
+              highestRound = Math.max(highestRound, round.getHighestRound());
+              // A random delay keeps two proposers from preempting each other in every round.
+              return isPreempted
+                  ? LogProtocol.sleep(environment.loop(), environment.random().nextInt(MAX_BACKOFF_MS)).thenApply(_ -> false)
+                  : CompletableFuture.failedFuture(failure);
+            })
+        .thenCompose(
+            isChosen -> {
+              if (!isChosen) {
+                return commitBatch(batch, remainingRoundCount - 1);
+              }
+              completeBatch(batch, results, candidate);
+              return CompletableFuture.allOf();
+            });
+  }
+
+  /** Sends decision to all nodes. It waits for the voters, whose copies serve cached reads. */
+  private CompletableFuture<?> announceDecision(PaxosRound.Decision decision, LogHead base) {
+    List<String> voters = base.selectVoters(environment.topology());
+    return replica
+        .learnHead(decision.head(), decision.holder())
+        .thenCompose(
+            _ -> {
+              for (String nodeName : LogProtocol.listCentralNodes(environment.topology())) {
+                if (!voters.contains(nodeName)) {
+                  var _ = sendHead(nodeName, decision.head());
+                }
+              }
+              return QuorumCall.callNodes(
+                  environment.loop(),
+                  voters,
+                  voter -> sendHead(voter, decision.head()),
+                  responses -> responses.size() >= LogHead.QUORUM_SIZE,
+                  0);
+            });
+  }
+
+  private CompletableFuture<Empty> sendHead(String nodeName, LogHead head) {
+    return LogProtocol.callNode(environment, nodeName, LogProtocol.LEARN, head, LogProtocol.REQUEST_TIMEOUT_MS);
+  }
+
+  private static void completeBatch(List<PendingChange> batch, List<Boolean> results, LogHead head) {
+    for (int index = 0; index < batch.size(); index++) {
+      batch.get(index).outcome().complete(new LogProtocol.Outcome(results.get(index), head));
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package com.caravel.adrollup.metadata;
+
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import java.util.Map;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.Objects;
+import java.util.function.Predicate;
+import com.caravel.adrollup.model.error.ServiceException;
+import java.util.TreeMap;
+
+/**
+ * The states of some nodes, each of which was read after the poll began.
+ *
+ * @param knownHead this node's head at that time
+ * @param problems why each of the other polled nodes has no state
+ */
+record StatePoll(LogHead knownHead, Map<String, LogProtocol.NodeState> states, Map<String, String> problems) {
+  /** Polls nodeNames; see {@link QuorumCall#callNodes}. Event loop only. */
+  static CompletableFuture<StatePoll> pollNodes(
+      NodeEnvironment environment,
+      LogHead knownHead,
+      List<String> nodeNames,
+      Predicate<StatePoll> isSufficient,
+      long stragglerTimeoutMs) {
+    var request = new LogProtocol.StateRequest(knownHead.index(), /* requestsMerge= */ false);
+    return QuorumCall.callNodes(
+            environment.loop(),
+            nodeNames,
+            nodeName -> LogProtocol.callNode(environment, nodeName, LogProtocol.GET_STATE, request, LogProtocol.REQUEST_TIMEOUT_MS),
+            states -> isSufficient.test(new StatePoll(knownHead, states, Map.of())),
+            stragglerTimeoutMs)
+        .thenApply(call -> new StatePoll(knownHead, call.getResponses(), call.getProblems()));
+  }
+
+  LogHead getNewestHead() {
+    return states.values().stream()
+        .map(LogProtocol.NodeState::newerHead)
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(LogHead::index))
+        .orElse(knownHead);
+  }
+
+  /** Stores the newest head in replica. */
+  CompletableFuture<LogReplica.View> learnNewestHead(LogReplica replica, String ownName) {
+    LogHead head = getNewestHead();
+    return replica.learnHead(
+        head,
+        states.entrySet().stream()
+            .filter(entry -> head.equals(entry.getValue().newerHead()))
+            .map(Map.Entry::getKey)
+            .findFirst()
+            .orElse(ownName));
+  }
+
+  /** Returns, in order, the voters that have answered and whose votes count. */
+  List<String> selectAvailable(List<String> voters) {
+    return voters.stream()
+        .filter(voter -> states.containsKey(voter) && states.get(voter).canVote(voter, voters))
+        .toList();
+  }
+
+  /** Returns the highest index of an entry that a polled node has accepted, or 0. */
+  long getAcceptedIndex() {
+    return states.values().stream().mapToLong(state -> state.vote().acceptedBallot().index()).reduce(0, Math::max);
+  }
+
+  ServiceException createNoQuorumError(List<String> voters) {
+    Map<String, String> problemsByVoter = new TreeMap<>(problems);
+    states.forEach(
+        (nodeName, state) -> {
+          if (!state.canVote(nodeName, voters)) {
+            problemsByVoter.put(nodeName, state.describeAwaitedPeers(nodeName, voters));
+          }
+        });
+    problemsByVoter.keySet().retainAll(voters);
+    return LogProtocol.createNoQuorumError(problemsByVoter);
+  }
+}

@@ -1,0 +1,206 @@
+package com.caravel.adrollup.metadata;
+
+import com.caravel.adrollup.transport.DiskReserve;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Set;
+import com.caravel.adrollup.simulation.SimulatedDisk;
+import org.junit.jupiter.api.Test;
+import com.caravel.adrollup.model.topology.Topology;
+import java.util.TreeSet;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class MetadataLogTest {
+  private static final String KIND = "statement";
+  private static final List<String> VOTERS = List.of("central-1", "central-2", "central-3");
+
+  private LogCluster cluster;
+
+  @Test
+  void continuesWithOneNodeOfEveryShardStopped() throws IOException {
+    startCluster(4);
+    List.of("central-1", "central-5", "central-9", "central-10").forEach(this::killNode);
+
+    writeDocument("central-4", "a");
+
+    assertThat(cluster.readContents("central-12", KIND)).containsExactly("a");
+  }
+
+  @Test
+  void doesNotWaitForTheTimeoutOfAPausedVoter() {
+    startCluster(2);
+    cluster.simulation.getMachine("central-1").setPaused(true);
+    long startMs = cluster.simulation.getTimeMs();
+
+    writeDocument("central-4", "a");
+
+    assertThat(cluster.simulation.getTimeMs() - startMs).isLessThan(500);
+  }
+
+  @Test
+  void voterThatRestartsRightAfterAnotherIsLostWaitsForIt() throws IOException {
+    startCluster(1);
+    killNode("central-3");
+    writeDocument("central-1", "a");
+    killNode("central-1");
+    emptyDisk("central-2");
+    cluster.startNode("central-3");
+    cluster.simulation.runFor(2 * VoterMonitor.SUSPENSION_DELAY_MS);
+
+    assertThatThrownBy(() -> cluster.readCommitted("central-3")).hasMessageContaining("has not reached central-1");
+
+    cluster.startNode("central-1");
+    assertThat(cluster.readContents("central-3", KIND)).containsExactly("a");
+  }
+
+  @Test
+  void remainingVotersMayRestartAndLoseADiskOnceALostOneIsSuspended() throws IOException {
+    startCluster(2);
+    List.of("central-1", "central-4").forEach(this::killNode);
+    cluster.simulation.runFor(VoterMonitor.SUSPENSION_DELAY_MS + 3_000);
+    writeDocument("central-5", "a");
+
+    emptyDisk("central-2");
+    cluster.simulation.getMachine("central-3").cutPower();
+    cluster.startNode("central-3");
+    writeDocument("central-6", "b");
+    assertThat(cluster.readContents("central-2", KIND)).containsExactly("a", "b");
+
+    // The lost voter is ready only once it votes again, so a rolling restart can continue.
+    emptyDisk("central-1");
+    cluster.startAllNodes();
+    killNode("central-2");
+    assertThat(cluster.readContents("central-1", KIND)).containsExactly("a", "b");
+  }
+
+  @Test
+  void cutOffVoterNeitherReadsNorWrites() {
+    startCluster(1);
+    cluster.simulation.getNetwork().setPartitioned(List.of("central-1"), VOTERS.subList(1, 3), true);
+    cluster.simulation.runFor(2 * VoterMonitor.SUSPENSION_DELAY_MS);
+
+    assertThatThrownBy(() -> cluster.readCommitted("central-1")).hasFieldOrPropertyWithValue("code", "documents_unavailable");
+    assertThatThrownBy(() -> writeDocument("central-1", "a")).hasFieldOrPropertyWithValue("code", "documents_unavailable");
+  }
+
+  /** Each cut leaves another state of the vote, as when a coordinator is killed during it. */
+  @Test
+  void readUnderANewTopologyDecidesAPendingAppend() throws IOException {
+    Set<Integer> entryCounts = new TreeSet<>();
+    for (int cutMs = 0; cutMs < 60; cutMs++) {
+      startCluster(1);
+      long baseIndex = cluster.readCommitted("central-1").head().index();
+      var _ = cluster.getLog("central-1").writeRevisions(baseIndex, List.of(LogHead.TOPOLOGY), List.of(LogCluster.createRevision(KIND, "a", 0, "a")));
+      cluster.simulation.runFor(cutMs);
+      cluster.simulation.getNetwork().setPartitioned(List.of("central-1"), VOTERS.subList(1, 3), true);
+      Topology fence = cluster.getTopology().withSettings(cluster.getTopology().settings());
+      cluster.simulation.await(cluster.getEnvironment("central-2").topologyStore().install(fence));
+
+      List<String> contents = cluster.readContents("central-2", KIND);
+      cluster.simulation.getNetwork().unblockAll();
+      cluster.simulation.runFor(10_000);
+
+      assertThat(cluster.readContents("central-1", KIND)).as("cutMs=%d", cutMs).isEqualTo(contents);
+      entryCounts.add(contents.size());
+    }
+    assertThat(entryCounts).containsExactly(0, 1);
+  }
+
+  @Test
+  void commitsACatalogOf100000EntriesAndCopiesItToAnEmptyNode() throws IOException {
+    startCluster(1);
+    killNode("central-3");
+    for (int version = 1; version <= 2; version++) {
+      long uploadVersion = version;
+      cluster.writeRevisions(
+          "central-2",
+          IntStream.range(0, 100_000)
+              .mapToObj(id -> LogCluster.createRevision("catalog", Integer.toString(id), uploadVersion, "v" + uploadVersion))
+              .toArray(Revision[]::new));
+    }
+    cluster.simulation.runFor(3_000);
+    emptyDisk("central-3");
+    cluster.startAllNodes();
+
+    assertThat(cluster.readContents("central-3", "catalog")).hasSize(100_000).containsOnly("v2");
+    assertThat(cluster.getLog("central-3").getStatus().segmentCount()).isEqualTo(1);
+  }
+
+  @Test
+  void deletesTheSegmentsOfSupersededRevisions() {
+    startCluster(1);
+    for (int version = 1; version <= 200; version++) {
+      cluster.writeRevisions("central-2", LogCluster.createRevision(KIND, "a", version, "x".repeat(100)));
+    }
+    cluster.simulation.runFor(60_000);
+
+    for (String nodeName : VOTERS) {
+      assertThat(listSegmentPaths(nodeName)).hasSizeBetween(1, 8);
+    }
+  }
+
+  @Test
+  void repairsASegmentThatIsCorruptOnAllNodesButOne() throws IOException {
+    startCluster(2);
+    writeDocument("central-4", "a");
+    cluster.simulation.runFor(1_000);
+    for (String nodeName : cluster.listNodes().subList(0, 5)) {
+      SimulatedDisk disk = cluster.simulation.getMachine(nodeName).getDisk();
+      String path = listSegmentPaths(nodeName).getFirst();
+      disk.flipBit(path, 8L * disk.getFileSizes().get(path) - 1);
+    }
+
+    cluster.simulation.runFor(130_000);
+
+    for (String nodeName : cluster.listNodes()) {
+      assertThat(cluster.readContents(nodeName, KIND)).containsExactly("a");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DocumentId.READ_KIND, DocumentId.EXPIRY_KIND, "repeats"})
+  void storesWhatQueriesAndExpiriesNeedOnFullDisks(String kind) throws IOException {
+    startCluster(1);
+    for (String nodeName : VOTERS) {
+      SimulatedDisk disk = cluster.simulation.getMachine(nodeName).getDisk();
+      DiskReserve.fillReserve(disk);
+      disk.setTotalBytes(disk.getTotalBytes() - disk.getUsableBytes());
+    }
+    Revision revision = LogCluster.createRevision(kind, "central-2", 1, "a");
+
+    if (kind.equals(DocumentId.READ_KIND)) {
+      cluster.getLog("central-2").getLocalDocuments().writeContent(revision.getId(), revision.getContent());
+    }
+    cluster.writeRevisions("central-2", revision);
+
+    assertThat(cluster.readContents("central-3", kind)).containsExactly("a");
+  }
+
+  private void startCluster(int shardCount) {
+    cluster = new LogCluster(1, shardCount);
+    cluster.startAllNodes();
+  }
+
+  private void writeDocument(String nodeName, String name) {
+    cluster.writeRevisions(nodeName, LogCluster.createRevision(KIND, name, 0, name));
+  }
+
+  private void killNode(String nodeName) {
+    cluster.simulation.getMachine(nodeName).kill();
+  }
+
+  private void emptyDisk(String nodeName) {
+    cluster.simulation.getMachine(nodeName).replaceDisk(new SimulatedDisk(1));
+    cluster.startNode(nodeName);
+  }
+
+  private List<String> listSegmentPaths(String nodeName) {
+    return cluster.simulation.getMachine(nodeName).getDisk().getFileSizes().keySet().stream()
+        .filter(path -> path.startsWith("metadata/segments/"))
+        .toList();
+  }
+}
