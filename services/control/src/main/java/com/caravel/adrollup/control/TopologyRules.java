@@ -67,6 +67,24 @@ public final class TopologyRules {
     checkCondition(coveredEnd == HashRange.SPACE_SIZE, "no active shard has hash=" + coveredEnd);
   }
 
+  /**
+   * Throws {@code invalid_topology} if successor has a shard in fewer zones than current has it, or
+   * its parent. So a cluster can move into zones, but no change makes it depend on one again.
+   */
+  public static void checkZonesKept(Topology current, Topology successor) {
+    for (Shard shard : successor.shards()) {
+      Shard existing = current.findShard(shard.id());
+      Shard previous = existing != null ? existing : current.findParent(shard);
+      List<String> zones = successor.getZones(shard);
+      if (previous != null) {
+        checkCondition(
+            zones.size() >= current.getZones(previous).size(),
+            "shard=%d would have zones=%s, but shard=%d has %s. Name a new machine's zone as --host 'central:ZONE HOST'"
+                .formatted(shard.id(), zones, previous.id(), current.getZones(previous)));
+      }
+    }
+  }
+
   /** Returns the error for a change that contradicts another change or the cluster's state. */
   public static ServiceException createConflict(String detail) {
     return new ServiceException(ErrorCategory.CONFLICT, "topology_conflict", detail);

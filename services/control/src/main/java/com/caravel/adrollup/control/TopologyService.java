@@ -120,9 +120,7 @@ public final class TopologyService {
     if (candidate.version() > current.version() + 1) {
       throw TopologyRules.createConflict(
           "version=%d is not the successor of this node's version=%d"
-              .formatted(candidate.version(), current.version()));
-    }
-  }
+              .formatted(candidate.version(), current.version())); } else if (candidate.version() > current.version()) { TopologyRules.checkZonesKept(current, candidate); } }
 
   private CompletableFuture<Boolean> commitTopology(Topology candidate) {
     return metadataLog

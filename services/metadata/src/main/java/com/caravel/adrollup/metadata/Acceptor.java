@@ -1,5 +1,7 @@
 package com.caravel.adrollup.metadata;
 
+import java.util.concurrent.ConcurrentSkipListSet;
+
 import java.util.ArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.concurrent.CompletableFuture;
@@ -9,7 +11,6 @@ import org.slf4j.LoggerFactory;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * Votes on entries. A started node may have an old or empty disk, so its votes count only once it
@@ -22,7 +23,7 @@ final class Acceptor {
   private final LogReplica replica;
   private final SegmentStore segments;
   private final BooleanSupplier hasUnimportedDocuments;
-  private final Set<String> mergedPeers = new TreeSet<>();
+  private final Set<String> mergedPeers = new ConcurrentSkipListSet<>();
   private long incarnation;
 
   Acceptor(
@@ -48,6 +49,11 @@ final class Acceptor {
               }
               return CompletableFuture.completedFuture(describeState(request.body().knownIndex()));
             });
+  }
+
+  /** Returns whether this node is one of voters, and has merged the others' states. Thread-safe. */
+  boolean canVote(List<String> voters) {
+    return voters.stream().filter(voter -> !mergedPeers.contains(voter)).toList().equals(List.of(environment.nodeName()));
   }
 
   /** Starts to merge the states that this node needs in order to vote. Call it regularly. */

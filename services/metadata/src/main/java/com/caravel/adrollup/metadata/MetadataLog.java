@@ -33,9 +33,10 @@ public final class MetadataLog {
    * What this node knows of the log.
    *
    * @param entryNumber that of its newest entry, counted from the last takeover
+   * @param canVote whether this node is a voter, and has reached the others since it started
    * @param awaitedImports the nodes that have yet to import their documents, until enough have
    */
-  public record Status(long entryNumber, List<String> voters, List<String> awaitedImports, int segmentCount, long sizeBytes) {}
+  public record Status(long entryNumber, List<String> voters, boolean canVote, List<String> awaitedImports, int segmentCount, long sizeBytes) {}
 
   private final NodeEnvironment environment;
   private final Runnable readGuard;
@@ -102,8 +103,7 @@ public final class MetadataLog {
     Topology topology = environment.topology();
     return new Status(
         head.index() - LogHead.createInitial(topology).index(),
-        head.selectVoters(topology),
-        LogProtocol.listEstablishedNodes(topology).stream().filter(name -> !head.hasImported(name)).toList(),
+        head.selectVoters(topology), acceptor.canVote(head.selectVoters(topology)), LogProtocol.listEstablishedNodes(topology).stream().filter(name -> !head.hasImported(name)).toList(),
         head.segments().size(),
         SegmentId.sumSizes(head.segments()));
   }

@@ -14,30 +14,30 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "link",
     description =
-        "Controls the link between a site and the central nodes. Clients still reach the site.")
+        "Controls the link of a site or a zone to all other nodes. Clients still reach its nodes.")
 final class LinkCommand {
   @Command(name = "cut", description = "Cuts the link.")
-  void cutLink(@Mixin DataDirectoryOption directory, @Parameters(paramLabel = "SITE") String site)
+  void cutLink(@Mixin DataDirectoryOption directory, @Parameters(paramLabel = "SITE|ZONE") String linkName)
       throws IOException {
     directory
         .openCluster()
         .getLinks()
-        .updateConditions(site, conditions -> conditions.withCut(true));
+        .updateConditions(linkName, conditions -> conditions.withCut(true));
   }
 
   @Command(name = "heal", description = "Ends a cut.")
-  void healLink(@Mixin DataDirectoryOption directory, @Parameters(paramLabel = "SITE") String site)
+  void healLink(@Mixin DataDirectoryOption directory, @Parameters(paramLabel = "SITE|ZONE") String linkName)
       throws IOException {
     directory
         .openCluster()
         .getLinks()
-        .updateConditions(site, conditions -> conditions.withCut(false));
+        .updateConditions(linkName, conditions -> conditions.withCut(false));
   }
 
   @Command(name = "set", description = "Replaces the link's latency and bandwidth limit.")
   void setLink(
       @Mixin DataDirectoryOption directory,
-      @Parameters(paramLabel = "SITE") String site,
+      @Parameters(paramLabel = "SITE|ZONE") String linkName,
       @Option(
               names = "--latency",
               paramLabel = "DURATION",
@@ -55,8 +55,7 @@ final class LinkCommand {
     directory
         .openCluster()
         .getLinks()
-        .updateConditions(
-            site,
+        .updateConditions(linkName,
             conditions -> new LinkConditions(conditions.cut(), latency.toMillis(), bytesPerSecond));
   }
 

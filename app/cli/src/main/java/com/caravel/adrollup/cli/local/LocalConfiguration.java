@@ -1,5 +1,7 @@
 package com.caravel.adrollup.cli.local;
 
+import com.caravel.adrollup.model.topology.TopologyBuilder;
+
 import com.caravel.adrollup.billing.BillingSettings;
 import com.caravel.adrollup.cli.local.link.LinkControl;
 import com.caravel.adrollup.model.settings.Settings;
@@ -59,9 +61,13 @@ public final class LocalConfiguration {
 
   /** Creates the cluster's keys, topology and node configurations. */
   public void initializeCluster(
-      List<String> sites, int shardCount, Map<String, String> settings, boolean tls)
-      throws IOException {
-    String clusterId = "local-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+      List<String> sites, int shardCount, Map<String, String> settings, boolean tls) throws IOException {
+ initializeCluster(sites, List.of(), shardCount, settings, tls);
+}
+
+/** Creates a cluster whose shards have one replica in each of zones, unless that is empty. */
+public void initializeCluster(List<String> sites, List<String> zones, int shardCount, Map<String, String> settings, boolean tls) throws IOException {
+ String clusterId = "local-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
     Topology layout =
         Topology.create(
             clusterId,
@@ -72,10 +78,22 @@ public final class LocalConfiguration {
                 .with(BillingSettings.BILL_WITHOUT_CATALOG.key(), "true")
                 .withAll(settings),
             (name, role) -> createNodeSpec(name, role, tls));
-    Topology topology =
-        initializer.initializeCluster(layout, node -> createNodeOptions(node, Map.of()));
+    TopologyBuilder builder = new TopologyBuilder(layout).setVersion(layout.version());
+ for (Shard shard : layout.shards()) { for (int index = 0; index < zones.size(); index++) {
+ builder.putNode(layout.getNode(shard.replicas().get(index)).withZone(zones.get(index))); } }
+ checkLinkNames(builder.build());
+ Topology topology = initializer.initializeCluster(builder.build(), node -> createNodeOptions(node, Map.of()));
     for (NodeSpec node : topology.nodes()) {
       writeNodeConfig(topology, node);
+    }
+  }
+
+  /** Throws if {@code local link} could not tell a zone of topology from a site. */
+  public static void checkLinkNames(Topology topology) {
+    for (SiteGroup group : topology.groups()) {
+      if (topology.getZones().contains(group.site())) {
+        throw new IllegalArgumentException("A local cluster cannot have both a site and a zone named '%s'".formatted(group.site()));
+      }
     }
   }
 
@@ -128,9 +146,7 @@ public final class LocalConfiguration {
     return new ClusterFile.Node(
         node.name(),
         node.role(),
-        site,
-        shard,
-        node.url(),
+        site, shard, node.zone().isEmpty() ? null : node.zone(), node.url(),
         pid,
         getNodeDataDirectory(node).toString());
   }

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.cli.status;
 
+import com.caravel.adrollup.metadata.MetadataLog;
+import com.caravel.adrollup.model.topology.Topology;
+
 import static com.caravel.adrollup.cli.status.Quantities.formatDuration;
 
 import com.caravel.adrollup.backup.BackupStatus;
@@ -36,7 +39,9 @@ final class Diagnosis {
   static List<String> findProblems(ClusterView view) {
     Diagnosis diagnosis = new Diagnosis(view);
     view.getTopology().getActiveShards().forEach(diagnosis::checkShard);
-    if (LineageSettings.isDrill(view.getTopology().settings())) {
+    diagnosis.checkMetadataLog();
+ diagnosis.checkZones();
+ if (LineageSettings.isDrill(view.getTopology().settings())) {
       // A drill has no site nodes.
       view.getTopology()
           .shards()
@@ -55,6 +60,38 @@ final class Diagnosis {
         .noneMatch(node -> node.findReplica().filter(ReplicaStatus::answering).isPresent())) {
       problems.add(
           "Reports are refused: no replica of shard %d answers queries".formatted(shard.id()));
+    }
+  }
+
+  private void checkMetadataLog() {
+    MetadataLog.Status newest = view.getNodes().stream().flatMap(node -> node.findMetadataLog().stream())
+            .max(Comparator.comparingLong(MetadataLog.Status::entryNumber)).orElse(null);
+    if (newest == null) {
+      return;
+    }
+    List<String> available = view.getNodes(newest.voters()).stream()
+            .filter(node -> node.findMetadataLog().filter(MetadataLog.Status::canVote).isPresent())
+            .map(NodeView::name).toList();
+    if (available.size() <= newest.voters().size() / 2) {
+      problems.add("Statements, catalog uploads, open voids and topology changes are refused: of the voters %s, only %s answer and have reached the others since they started"
+              .formatted(newest.voters(), available));
+    } else if (!newest.awaitedImports().isEmpty()) {
+      problems.add("Statements, catalog uploads and open voids are refused until %s have imported their documents into the metadata log".formatted(newest.awaitedImports()));
+    }
+  }
+
+  private void checkZones() {
+    Topology topology = view.getTopology();
+    for (String zone : topology.getZones()) {
+      List<String> nodeNames = topology.getCentralNodes().stream().filter(node -> node.zone().equals(zone)).map(NodeSpec::name).toList();
+      if (view.getNodes(nodeNames).stream().allMatch(node -> node.error() != null)) {
+        problems.add("Zone %s is down or cut off: none of its %d nodes is reachable".formatted(zone, nodeNames.size()));
+      }
+    }
+    for (Shard shard : topology.shards()) {
+      if (!topology.getZones().isEmpty() && topology.getZones(shard).size() < Topology.REPLICATION_FACTOR) {
+        problems.add("Shard %d has its replicas only in the zones %s; run 'adrollup topology set-zones' or 'replace --zone'".formatted(shard.id(), topology.getZones(shard)));
+      }
     }
   }
 

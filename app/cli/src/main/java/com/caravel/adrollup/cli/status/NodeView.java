@@ -1,5 +1,8 @@
 package com.caravel.adrollup.cli.status;
 
+import com.caravel.adrollup.server.metadata.MetadataFeature;
+import com.caravel.adrollup.metadata.MetadataLog;
+
 import com.caravel.adrollup.backup.BackupStatus;
 import com.caravel.adrollup.log.SiteLogStatus;
 import com.caravel.adrollup.replica.ReplicaStatus;
@@ -38,7 +41,11 @@ record NodeView(String name, @Nullable NodeStatus status, @Nullable String error
         .map(node -> node.findSection(ReplicaFeature.REPLICA_SECTION, ReplicaStatus.class));
   }
 
-  Optional<BackupStatus> findBackup() {
+  Optional<MetadataLog.Status> findMetadataLog() {
+ return Optional.ofNullable(status).map(node -> node.findSection(MetadataFeature.STATUS_SECTION, MetadataLog.Status.class));
+ }
+
+ Optional<BackupStatus> findBackup() {
     return Optional.ofNullable(status)
         .map(node -> node.findSection(BackupFeature.STATUS_SECTION, BackupStatus.class));
   }

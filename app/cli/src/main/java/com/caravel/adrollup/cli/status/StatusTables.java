@@ -1,5 +1,7 @@
 package com.caravel.adrollup.cli.status;
 
+import com.caravel.adrollup.model.topology.NodeSpec;
+
 import static com.caravel.adrollup.cli.status.Quantities.formatBytes;
 import static com.caravel.adrollup.cli.status.Quantities.formatDuration;
 
@@ -47,7 +49,7 @@ final class StatusTables {
     TextTable.printRows(groupRows, output);
     output.println();
     ArrayNode nodeRows = Json.MAPPER.createArrayNode();
-    view.getNodes().forEach(node -> fillNodeRow(nodeRows.addObject(), node));
+    view.getNodes().forEach(node -> fillNodeRow(nodeRows.addObject(), topology, node));
     TextTable.printRows(nodeRows, output);
     output.println(problems.isEmpty() ? "\nNo problems." : "\nProblems:");
     problems.forEach(problem -> output.println("- " + problem));
@@ -87,11 +89,14 @@ final class StatusTables {
             view.findPushbackDelayMs(group).map(Quantities::formatDuration).orElse(UNKNOWN));
   }
 
-  private static void fillNodeRow(ObjectNode row, NodeView node) {
+  private static void fillNodeRow(ObjectNode row, Topology topology, NodeView node) {
     NodeStatus status = node.status();
     String state = status == null ? "down" : status.ready() ? "ready" : "catching up";
-    row.put("node", node.name())
-        .put("state", node.isCutOff() ? state + ", cut off" : state)
+    row.put("node", node.name());
+ if (!topology.getZones().isEmpty()) {
+ NodeSpec spec = topology.findNode(node.name());
+ row.put("zone", spec == null ? "" : spec.zone()); }
+ row.put("state", node.isCutOff() ? state + ", cut off" : state)
         .put("uptime", status == null ? UNKNOWN : formatDuration(status.uptimeMs()))
         .put("disk_free", status == null ? UNKNOWN : formatBytes(status.diskUsableBytes()))
         .put("shard", node.findReplica().map(ReplicaStatus::shardId).orElse(null))

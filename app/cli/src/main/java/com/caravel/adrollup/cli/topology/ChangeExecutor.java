@@ -1,5 +1,7 @@
 package com.caravel.adrollup.cli.topology;
 
+import com.caravel.adrollup.control.TopologyRules;
+
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.change.AddGroup;
 import com.caravel.adrollup.control.change.LatenessFence;
@@ -170,8 +172,7 @@ public final class ChangeExecutor {
     ClusterObservation observation = client.observeCluster();
     Topology lastPublished = directory.readTopology();
     if (observation.topology().version() < lastPublished.version()) {
-      // The node that published it may have lost its disk before another node fetched it. The
-      // acceptors still have their votes, so they choose the same topology again.
+      // The node that published it may have lost its disk before another node fetched it. 
       client.publishTopology(lastPublished, skipVote);
       throw new IOException(
           "The central node had topology version=%d, which is older than %s"
@@ -190,7 +191,8 @@ public final class ChangeExecutor {
     provisionNodes(observation, newNodes);
     switch (step) {
       case Step.Publish(Topology successor, String description) -> {
-        precondition.checkCluster();
+        TopologyRules.checkZonesKept(observation.topology(), successor);
+ precondition.checkCluster();
         provisioner.prepareTopology(observation.topology(), successor);
         client.publishTopology(directory.signTopology(successor), skipVote);
         printProgress("%s (version %d)".formatted(description, successor.version()));

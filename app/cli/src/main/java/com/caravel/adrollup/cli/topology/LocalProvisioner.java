@@ -25,10 +25,11 @@ record LocalProvisioner(LocalCluster cluster, LocalConfiguration configuration)
     return configuration.createNodeSpec(name, role, cluster.readClusterFile().caFile() != null);
   }
 
-  /** Routes the existing nodes' links to the new nodes through the proxy. */
+  /** Routes the existing nodes' links to new nodes, and between new zones, through the proxy. */
   @Override
   public void prepareTopology(Topology current, Topology successor) throws IOException {
-    if (successor.nodes().size() > current.nodes().size()) {
+    LocalConfiguration.checkLinkNames(successor);
+ if (successor.nodes().stream().anyMatch(node -> current.findNode(node.name()) == null || !current.getNode(node.name()).zone().equals(node.zone()))) {
       for (NodeSpec node : current.nodes()) {
         configuration.writeNodeConfig(successor, node);
       }

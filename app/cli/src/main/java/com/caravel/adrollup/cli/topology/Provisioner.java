@@ -23,6 +23,11 @@ interface Provisioner {
     return new LocalProvisioner(cluster, cluster.openConfiguration());
   }
 
+  /** Returns replacement, in the zone of predecessor unless it names one. */
+  static NodeSpec inheritZone(NodeSpec replacement, NodeSpec predecessor) {
+    return replacement.zone().isEmpty() ? replacement.withZone(predecessor.zone()) : replacement;
+  }
+
   /** Returns the addresses of a new node; host is a value of --host, if one was given. */
   NodeSpec createNode(String name, NodeRole role, @Nullable String host) throws IOException;
 

@@ -94,7 +94,7 @@ final class ShowCommand implements Callable<Integer> {
               : observation.isReachable(name) ? "catching up" : "no answer";
       rows.addObject()
           .put("node", name)
-          .put("site", site)
+          .put("site", node.zone().isEmpty() ? site : site + ":" + node.zone())
           .put("member_of", memberOf)
           .put("state", state.name().toLowerCase(Locale.ROOT))
           .put("generation", node.generation())

@@ -69,7 +69,7 @@ public final class TakeOverCommand implements Callable<Integer> {
       names = "--host",
       paramLabel = "HOST",
       description =
-          "A new machine, as 'HOST [HTTP_PORT RPC_PORT]'; one per lost node. Default: the same addresses.")
+          "A new machine, as '[central:ZONE] HOST [HTTP_PORT RPC_PORT]'; one per lost node. Default: the same addresses.")
   private List<String> hosts = new ArrayList<>();
 
   @Option(
@@ -306,7 +306,7 @@ public final class TakeOverCommand implements Callable<Integer> {
     TopologyBuilder builder = new TopologyBuilder(topology);
     for (int index = 0; index < hosts.size(); index++) {
       builder.putNode(
-          provisioner.createNode(lostNodes.get(index), NodeRole.CENTRAL, hosts.get(index)));
+          Provisioner.inheritZone(provisioner.createNode(lostNodes.get(index), NodeRole.CENTRAL, hosts.get(index)), topology.getNode(lostNodes.get(index))));
     }
     Topology layout = builder.build();
     TopologyRules.checkTopology(layout);

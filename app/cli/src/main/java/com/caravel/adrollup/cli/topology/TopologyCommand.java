@@ -1,5 +1,8 @@
 package com.caravel.adrollup.cli.topology;
 
+import java.util.stream.IntStream;
+import com.caravel.adrollup.control.change.SetZones;
+
 import com.caravel.adrollup.control.change.AddGroup;
 import com.caravel.adrollup.control.change.CancelSplit;
 import com.caravel.adrollup.control.change.DeclareGroupLost;
@@ -49,7 +52,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {ShowCommand.class, ReplaceCommand.class})
 public final class TopologyCommand {
   private static final String HOST_DESCRIPTION =
-      "A new machine, as 'HOST [HTTP_PORT RPC_PORT]'; once per node. Not for a local cluster.";
+      "A new machine, as '[central:ZONE] HOST [HTTP_PORT RPC_PORT]'; once per node. Not for a local cluster.";
   private static final String REASON_DESCRIPTION =
       "The explanation that every later answer shows, to advertisers too.";
   private static final String DESTROYED_DESCRIPTION =
@@ -80,7 +83,9 @@ public final class TopologyCommand {
                     .flatMap(child -> child.replicas().stream())
                     .toList(),
                 Objects.requireNonNullElse(hosts, List.of()));
-    executor.executeChange(new SplitShard(shardId, nodes), nodes);
+    if (parent != null && hosts == null && topology.getChildren(parent).isEmpty()) {
+ nodes = copyZones(topology, parent, nodes); }
+ executor.executeChange(new SplitShard(shardId, nodes), nodes);
   }
 
   @Command(
@@ -259,8 +264,15 @@ public final class TopologyCommand {
     }
   }
 
-  @Command(
-      name = "raise-feature-level",
+  @Command(name = "set-zones", description = "Records the zones in which central nodes already run.")
+  void setZones(
+      @Mixin ChangeOptions options,
+      @Parameters(paramLabel = "NODE=ZONE", arity = "1..*", description = "A central node and its zone.") Map<String, String> zonesByNode)
+      throws IOException, InterruptedException {
+    options.createExecutor().executeChange(new SetZones(zonesByNode));
+  }
+
+  @Command( name = "raise-feature-level",
       description =
           "Ends an upgrade: lets the nodes use this release's formats. It cannot be undone.")
   void raiseFeatureLevel(@Mixin ChangeOptions options) throws IOException, InterruptedException {
@@ -268,6 +280,14 @@ public final class TopologyCommand {
     executor.executeChange(
         new RaiseFeatureLevel(
             FeatureLevel.LATEST, new ControlClient(executor.getDirectory()).fetchBuilds()));
+  }
+
+  /** Gives the children's nodes in a local cluster the zones of the replicas of parent. */
+  private static List<NodeSpec> copyZones(Topology topology, Shard parent, List<NodeSpec> nodes) {
+    List<String> replicas = parent.replicas();
+    return IntStream.range(0, nodes.size())
+        .mapToObj(index -> nodes.get(index).withZone(topology.getNode(replicas.get(index % replicas.size())).zone()))
+        .toList();
   }
 
   private static void executeAddition(

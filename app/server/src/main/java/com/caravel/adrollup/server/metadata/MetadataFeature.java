@@ -1,5 +1,9 @@
 package com.caravel.adrollup.server.metadata;
 
+import com.caravel.adrollup.server.metrics.MetricSink;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.model.topology.NodeSpec;
+
 import com.caravel.adrollup.metadata.MetadataLog;
 
 import com.caravel.adrollup.backup.DocumentCopies;
@@ -69,7 +73,8 @@ public final class MetadataFeature implements Feature {
  node.addComponent(MetadataLog.class, log);
  node.addStatusSection(STATUS_SECTION, log::getStatus);
     recovery.start(documents);
-    node.addComponent(DocumentRecovery.class, recovery);
+    node.getMetrics().addSource(sink -> addMetrics(sink, node.getEnvironment(), log.getStatus()));
+ node.addComponent(DocumentRecovery.class, recovery);
     node.addResource(recovery);
     node.addReadinessCheck(recovery::findPendingReason);
     node.addComponent(DocumentStore.class, documents);
@@ -86,6 +91,13 @@ public final class MetadataFeature implements Feature {
     node.addComponent(AdvertiserCatalog.class, catalog);
     node.addComponent(CurrencyHistory.class, new CurrencyHistory(documents, catalog));
     addCatalogRoutes(node, catalog);
+  }
+
+  private static void addMetrics(MetricSink sink, NodeEnvironment environment, MetadataLog.Status status) {
+    sink.addFlag("adrollup_metadata_can_vote", "Whether this node is a voter of the metadata log whose votes count.", status.canVote());
+    sink.addGauge("adrollup_metadata_bytes", "Size of the metadata log's segments.", status.sizeBytes());
+    NodeSpec node = environment.topology().findNode(environment.nodeName());
+    sink.addFlag("adrollup_zone_info", "Always 1; the label is this central node's zone, if it has one.", true, "zone", node == null ? "" : node.zone());
   }
 
   private static void addCatalogRoutes(NodeContext node, AdvertiserCatalog catalog) {

@@ -116,6 +116,16 @@ public record Topology(
         : clusterId;
   }
 
+  /** Returns the distinct zones of the central nodes, in the order of the shards' replicas. */
+  public List<String> getZones() {
+    return shards.stream().flatMap(shard -> getZones(shard).stream()).distinct().toList();
+  }
+
+  /** Returns the distinct zones of the replicas of shard, in their order. */
+  public List<String> getZones(Shard shard) {
+    return shard.replicas().stream().map(name -> getNode(name).zone()).filter(zone -> !zone.isEmpty()).distinct().toList();
+  }
+
   /** Returns the shards that answer queries. Their ranges partition the hash space. */
   public List<Shard> getActiveShards() {
     return shards.stream().filter(shard -> shard.state() == ShardState.ACTIVE).toList();

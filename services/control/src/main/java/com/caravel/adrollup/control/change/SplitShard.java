@@ -1,5 +1,7 @@
 package com.caravel.adrollup.control.change;
 
+import java.util.Comparator;
+
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.TopologyRules;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -67,8 +69,9 @@ public record SplitShard(int shardId, List<NodeSpec> nodes) implements TopologyC
     List<HashRange> ranges = parent.range().split(2);
     for (int index = 0; index < ranges.size(); index++) {
       List<NodeSpec> replicas =
-          nodes.subList(
-              index * Topology.REPLICATION_FACTOR, (index + 1) * Topology.REPLICATION_FACTOR);
+          nodes.subList(index * Topology.REPLICATION_FACTOR, (index + 1) * Topology.REPLICATION_FACTOR).stream()
+ // All shards list their zones in one order, by which queries select replicas.
+ .sorted(Comparator.comparingInt(node -> topology.getZones(parent).indexOf(node.zone()))).toList();
       builder.putShard(
           new Shard(
               firstId + index,

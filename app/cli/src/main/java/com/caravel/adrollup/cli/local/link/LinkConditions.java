@@ -1,7 +1,7 @@
 package com.caravel.adrollup.cli.local.link;
 
 /**
- * The state of the link between one site and the central nodes.
+ * The state of the link of one site or zone.
  *
  * @param bytesPerSecond the bandwidth of each direction, or 0 for no limit
  */

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.cli.local.link;
 
+import java.util.LinkedHashMap;
+
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
@@ -30,24 +32,19 @@ public record LinkControl(Path configFile) {
         Files.exists(configFile)
             ? ProxyConfig.read(configFile)
             : new ProxyConfig(portAllocator.getAsInt(), List.of(), Map.of());
-    Map<String, ProxyConfig.Route> routes = new TreeMap<>();
-    config.routes().forEach(route -> routes.put(route.site() + '/' + route.targetAddress(), route));
+    // The keys have no port.
+    Map<ProxyConfig.Route, ProxyConfig.Route> routes = new LinkedHashMap<>();
+    config.routes().forEach(route -> routes.put(route.withListenPort(0), route));
+    // The zone of node may be that of its predecessor.
+    NodeSpec source = topology.getCurrentOrRetiredNode(node.name());
     Map<String, String> addresses = new TreeMap<>();
     for (NodeSpec peer : topology.nodes()) {
-      if (peer.role() != node.role()) {
-        String site =
-            topology
-                .getGroupOfNode(node.role() == NodeRole.SITE ? node.name() : peer.name())
-                .site();
-        ProxyConfig.Route route =
-            routes.computeIfAbsent(
-                site + '/' + peer.rpcAddress(),
-                _ ->
-                    new ProxyConfig.Route(
-                        portAllocator.getAsInt(), site, peer.rpcAddress(), peer.role()));
-        addresses.put(
-            peer.name(),
-            InetAddress.getLoopbackAddress().getHostAddress() + ':' + route.listenPort());
+      if (peer.role() != source.role() || !peer.zone().equals(source.zone())) {
+        ProxyConfig.Route route = routes.computeIfAbsent(describeRoute(topology, source, peer), key -> key.withListenPort(portAllocator.getAsInt()));
+        addresses.put(peer.name(), InetAddress.getLoopbackAddress().getHostAddress() + ':' + route.listenPort());
+      } else if (!peer.zone().isEmpty()) {
+        // In a running node, this replaces the route to a peer that has moved into its zone.
+        addresses.put(peer.name(), peer.rpcAddress());
       }
     }
     if (routes.size() > config.routes().size()) {
@@ -70,32 +67,29 @@ public record LinkControl(Path configFile) {
         .toList();
   }
 
-  public LinkConditions getConditions(String site) throws IOException {
-    return ProxyConfig.read(configFile).getConditions(site);
+  public LinkConditions getConditions(String linkName) throws IOException {
+    return ProxyConfig.read(configFile).getConditions(linkName);
   }
 
-  /** Changes the link of site. The change is in effect on return, and outlasts restarts. */
-  public void updateConditions(String site, UnaryOperator<LinkConditions> change)
+  /** Changes the link of a site or zone. The change is in effect on return, and outlasts restarts. */
+  public void updateConditions(String linkName, UnaryOperator<LinkConditions> change)
       throws IOException {
     FileLocks.runExclusively(
         Path.of(configFile + ".lock"),
         () -> {
           ProxyConfig config = ProxyConfig.read(configFile);
-          List<String> sites =
-              config.routes().stream().map(ProxyConfig.Route::site).distinct().toList();
-          if (!sites.contains(site)) {
-            throw new IllegalArgumentException(
-                "The cluster has no site '%s'. Its sites are %s".formatted(site, sites));
+          if (!config.listLinkNames().contains(linkName)) {
+ throw new IllegalArgumentException("The cluster has no site or zone '%s'. It has %s".formatted(linkName, config.listLinkNames()));
           }
           Map<String, LinkConditions> conditions = new TreeMap<>(config.conditionsBySite());
-          conditions.put(site, change.apply(config.getConditions(site)));
+          conditions.put(linkName, change.apply(config.getConditions(linkName)));
           applyConfig(new ProxyConfig(config.controlPort(), config.routes(), conditions));
         });
   }
 
   /**
-   * Returns the bytes that each site's link has carried, in both directions, since the proxy
-   * started.
+   * Returns the bytes that each link has carried, in both directions, since the proxy started.
+   * Those of a zone are its traffic with other zones.
    */
   public Map<String, Long> fetchByteCounts() throws IOException {
     try (Socket socket =
@@ -104,6 +98,15 @@ public record LinkControl(Path configFile) {
       return Json.MAPPER.readValue(
           socket.getInputStream(), new TypeReference<Map<String, Long>>() {});
     }
+  }
+
+  private static ProxyConfig.Route describeRoute(Topology topology, NodeSpec source, NodeSpec target) {
+    NodeSpec siteNode = source.role() == NodeRole.SITE ? source : target;
+    return new ProxyConfig.Route(0,
+        siteNode.role() == NodeRole.SITE ? topology.getGroupOfNode(siteNode.name()).site() : null,
+        target.rpcAddress(), target.role(),
+        source.zone().isEmpty() ? null : source.zone(),
+        target.zone().isEmpty() ? null : target.zone());
   }
 
   private void applyConfig(ProxyConfig config) throws IOException {

@@ -1,7 +1,10 @@
 package com.caravel.adrollup.cli.local.link;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 import com.caravel.adrollup.model.Json;
-import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.transport.netty.Addresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,15 +21,15 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** The process through which a local cluster's sites and central nodes reach each other. */
+/** The process through which a local cluster's sites and zones reach each other. */
 @Command(name = "proxy", hidden = true, description = "Runs the link proxy of a local cluster.")
 public final class LinkProxy implements Callable<Integer> {
-  private record Link(LinkDirection toCentral, LinkDirection toSite) {}
+  private record Link(LinkDirection outbound, LinkDirection inbound) {}
 
   @Option(names = "--config", required = true)
   private Path configFile;
 
-  private final Map<String, Link> linksBySite = new TreeMap<>();
+  private final Map<String, Link> linksByName = new TreeMap<>();
   private final Set<ProxyConfig.Route> openRoutes = new HashSet<>();
 
   @Override
@@ -36,12 +39,9 @@ public final class LinkProxy implements Callable<Integer> {
         Socket connection = control.accept();
         try (connection) {
           reloadConfig();
-          Map<String, Long> bytesBySite = new TreeMap<>();
-          linksBySite.forEach(
-              (site, link) ->
-                  bytesBySite.put(
-                      site, link.toCentral().getByteCount() + link.toSite().getByteCount()));
-          connection.getOutputStream().write(Json.toBytes(bytesBySite));
+          Map<String, Long> bytesByLink = new TreeMap<>();
+ linksByName.forEach((name, link) -> bytesByLink.put(name, link.outbound().getByteCount() + link.inbound().getByteCount()));
+ connection.getOutputStream().write(Json.toBytes(bytesByLink));
         } catch (IOException e) {
           System.err.println("Cannot serve a control request: " + e);
         }
@@ -52,36 +52,44 @@ public final class LinkProxy implements Callable<Integer> {
 
   private ProxyConfig reloadConfig() throws IOException {
     ProxyConfig config = ProxyConfig.read(configFile);
-    for (ProxyConfig.Route route : config.routes()) {
-      Link link =
-          linksBySite.computeIfAbsent(
-              route.site(), _ -> new Link(new LinkDirection(), new LinkDirection()));
-      link.toCentral().setConditions(config.getConditions(route.site()));
-      link.toSite().setConditions(config.getConditions(route.site()));
-      if (!openRoutes.contains(route)) {
+    for (String name : config.listLinkNames()) {
+ Link link = linksByName.computeIfAbsent(name, _ -> new Link(new LinkDirection(), new LinkDirection()));
+ link.outbound().setConditions(config.getConditions(name));
+ link.inbound().setConditions(config.getConditions(name));
+ }
+ for (ProxyConfig.Route route : config.routes()) { if (!openRoutes.contains(route)) {
         ServerSocket listener = openListener(route.listenPort());
         openRoutes.add(route);
-        Thread.startVirtualThread(() -> acceptConnections(listener, route, link));
+        LinkPath forward = createPath(route, route.findSourceLink(), route.findTargetLink());
+ LinkPath backward = createPath(route, route.findTargetLink(), route.findSourceLink());
+ Thread.startVirtualThread(() -> acceptConnections(listener, route, forward, backward)); } } return config; }
+
+  private LinkPath createPath(ProxyConfig.Route route, @Nullable String senderLink, @Nullable String receiverLink) {
+    List<LinkDirection> directions = new ArrayList<>();
+    List<LinkDirection> countingDirections = new ArrayList<>();
+    linksByName.forEach((name, link) -> {
+      if (name.equals(senderLink) || name.equals(receiverLink)) {
+        directions.add(name.equals(senderLink) ? link.outbound() : link.inbound());
+        if (route.site() == null || name.equals(route.site())) {
+          countingDirections.add(directions.getLast());
+        }
       }
-    }
-    return config;
+    });
+    return new LinkPath(directions, countingDirections);
   }
 
-  private static void acceptConnections(ServerSocket listener, ProxyConfig.Route route, Link link) {
+  private static void acceptConnections(ServerSocket listener, ProxyConfig.Route route, LinkPath forward, LinkPath backward) {
     try (listener) {
       while (!listener.isClosed()) {
         Socket client = listener.accept();
-        Thread.startVirtualThread(() -> forwardConnection(client, route, link));
+        Thread.startVirtualThread(() -> forwardConnection(client, route, forward, backward));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static void forwardConnection(Socket client, ProxyConfig.Route route, Link link) {
-    boolean targetIsSite = route.targetRole() == NodeRole.SITE;
-    LinkDirection forward = targetIsSite ? link.toSite() : link.toCentral();
-    LinkDirection backward = targetIsSite ? link.toCentral() : link.toSite();
+  private static void forwardConnection(Socket client, ProxyConfig.Route route, LinkPath forward, LinkPath backward) {
     try (client;
         Socket target = new Socket()) {
       if (!forward.isCut()) {

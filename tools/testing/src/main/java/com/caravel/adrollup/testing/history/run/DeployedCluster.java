@@ -88,6 +88,7 @@ final class DeployedCluster extends TargetCluster {
         node.role(),
         central ? null : topology.getGroupOfNode(node.name()).site(),
         central ? topology.getShardOfNode(node.name()).id() : null,
+        node.zone().isEmpty() ? null : node.zone(),
         node.url(),
         null,
         "");
