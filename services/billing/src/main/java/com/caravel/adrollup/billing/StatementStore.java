@@ -1,11 +1,10 @@
 package com.caravel.adrollup.billing;
 
-import com.caravel.adrollup.metadata.DocumentSnapshot;
-import com.caravel.adrollup.metadata.Revision;
-
 import com.caravel.adrollup.metadata.DocumentId;
+import com.caravel.adrollup.metadata.DocumentSnapshot;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.metadata.Ledger;
+import com.caravel.adrollup.metadata.Revision;
 import com.caravel.adrollup.metadata.catalog.CurrencyHistory;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ErrorCategory;
@@ -34,9 +33,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Stores statements. Thread-safe; methods block.
  *
- * <p>A statement exists once the {@link Ledger} has an entry for it. Its content is committed
- * with that entry. Statements of format version 1
- * have their own document kind and no ledger entries.
+ * <p>A statement exists once the {@link Ledger} has an entry for it. Its content is committed with
+ * that entry. Statements of format version 1 have their own document kind and no ledger entries.
  *
  * <p>Release 0.3.0 stored a statement of format version 3 as {@link #ORIGINAL_KIND}, and a reduced
  * copy as {@link #CONTENT_KIND}.
@@ -80,17 +78,16 @@ public final class StatementStore implements StatementSource {
    */
   public StatementIndex readIndex() throws IOException, InterruptedException {
     DocumentSnapshot snapshot = documents.readSnapshot();
- List<String> displacedTexts = listDisplacedEntries(snapshot);
- Map<String, StatementSummary> summariesById = readSummaries(snapshot, displacedTexts);
- for (String text : displacedTexts) {
-  if (!summariesById.containsKey(parseEntry(text).id())) {
-   resolveDisplacedEntry(text, displacedTexts);
-   summariesById = readSummaries(documents.readSnapshot(), displacedTexts);
+    List<String> displacedTexts = listDisplacedEntries(snapshot);
+    Map<String, StatementSummary> summariesById = readSummaries(snapshot, displacedTexts);
+    for (String text : displacedTexts) {
+      if (!summariesById.containsKey(parseEntry(text).id())) {
+        resolveDisplacedEntry(text, displacedTexts);
+        summariesById = readSummaries(documents.readSnapshot(), displacedTexts);
+      }
+    }
+    return createIndex(summariesById, displacedTexts);
   }
- }
- return createIndex(summariesById, displacedTexts);
-  }
-
 
   /** Returns a statement. One that this node has copied needs no other node. */
   public Statement getStatement(String id) throws IOException, InterruptedException {
@@ -171,13 +168,18 @@ public final class StatementStore implements StatementSource {
       throws IOException, InterruptedException {
     byte[] content = Json.toBytes(statement);
     String id = DocumentId.computeDigest(content);
-    List<Revision> attachments = List.of(
- Revision.create(POSITION_KIND, id, 0, Json.toBytes(new PositionDocument(POSITION_FORMAT_VERSION, position))),
- Revision.create(CONTENT_KIND, id, 0, content));
- while (true) { DocumentSnapshot snapshot = documents.readSnapshot();
- List<String> displacedTexts = listDisplacedEntries(snapshot);
-      StatementIndex index =
-          createIndex(readSummaries(snapshot, displacedTexts), displacedTexts);
+    List<Revision> attachments =
+        List.of(
+            Revision.create(
+                POSITION_KIND,
+                id,
+                0,
+                Json.toBytes(new PositionDocument(POSITION_FORMAT_VERSION, position))),
+            Revision.create(CONTENT_KIND, id, 0, content));
+    while (true) {
+      DocumentSnapshot snapshot = documents.readSnapshot();
+      List<String> displacedTexts = listDisplacedEntries(snapshot);
+      StatementIndex index = createIndex(readSummaries(snapshot, displacedTexts), displacedTexts);
       for (StatementSummary existing : index.listWithPeriod(statement.period())) {
         if (statement.billsSameAmounts(readStatement(existing))) {
           return existing.id();
@@ -223,8 +225,7 @@ public final class StatementStore implements StatementSource {
     DocumentSnapshot snapshot;
     do {
       snapshot = documents.readSnapshot();
-      StatementIndex index =
-          new StatementIndex(this, readSummaries(snapshot, displacedTexts));
+      StatementIndex index = new StatementIndex(this, readSummaries(snapshot, displacedTexts));
       if (index.hasStatement(id)) {
         return;
       }
@@ -256,7 +257,8 @@ public final class StatementStore implements StatementSource {
   }
 
   /** Returns the displaced entries, each after the lost entries that it refers to. */
-  private List<String> listDisplacedEntries(DocumentSnapshot snapshot) throws IOException, InterruptedException {
+  private List<String> listDisplacedEntries(DocumentSnapshot snapshot)
+      throws IOException, InterruptedException {
     List<String> displacedTexts = ledger.listDisplacedEntries(snapshot);
     if (displacedTexts.isEmpty()) {
       return displacedTexts;

@@ -68,7 +68,7 @@ public record UnbilledAmounts(
       @Nullable Long advertiser, RetentionFloors floors, CompletenessRequirement requirement)
       throws IOException, InterruptedException {
     StatementIndex index = store.readIndex();
-    
+
     return new DeletionAssessment(advertiser, floors, environment::settings)
         .computeExposure(index, createQueries(requirement), CatalogTerms.read(catalog));
   }

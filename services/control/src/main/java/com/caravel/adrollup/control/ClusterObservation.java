@@ -61,7 +61,6 @@ public record ClusterObservation(
     return (siteNode != null && siteNode.caughtUp()) || (replica != null && replica.ready());
   }
 
-
   /** Returns whether a site node answered from a trusted disk. */
   public boolean isTrusted(String nodeName) {
     SiteNode siteNode = siteNodes.get(nodeName);

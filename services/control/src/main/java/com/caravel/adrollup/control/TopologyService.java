@@ -1,14 +1,12 @@
 package com.caravel.adrollup.control;
 
-import java.util.concurrent.CompletionException;
-import com.caravel.adrollup.model.error.ErrorCategory;
-import com.caravel.adrollup.metadata.MetadataLog;
-
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogClient;
+import com.caravel.adrollup.metadata.MetadataLog;
 import com.caravel.adrollup.mirror.CoverageDelta;
 import com.caravel.adrollup.mirror.DiskRegistry;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.FeatureLevel;
@@ -25,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +31,6 @@ import org.slf4j.LoggerFactory;
 public final class TopologyService {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopologyService.class);
   private static final long OBSERVATION_TIMEOUT_MS = 3_000;
-  
 
   private final NodeEnvironment environment;
   private final LogClient logClient;
@@ -75,17 +73,21 @@ public final class TopologyService {
             _ -> {
               checkCandidate(candidate);
               return skipVote
- ? environment.topologyStore().install(candidate).thenApply(_ -> false)
- : commitTopology(candidate);
- }, environment.loop())
- .thenApply(isCommitted -> {
-   Topology current = environment.topology();
-   if (!isCommitted && !candidate.equals(current)) {
-     throw TopologyRules.createConflict("Another change has published version=%d; the current version is %d".formatted(candidate.version(), current.version()));
-   }
-   LOGGER.info("Published topology version={}", candidate.version());
-   return candidate;
- });
+                  ? environment.topologyStore().install(candidate).thenApply(_ -> false)
+                  : commitTopology(candidate);
+            },
+            environment.loop())
+        .thenApply(
+            isCommitted -> {
+              Topology current = environment.topology();
+              if (!isCommitted && !candidate.equals(current)) {
+                throw TopologyRules.createConflict(
+                    "Another change has published version=%d; the current version is %d"
+                        .formatted(candidate.version(), current.version()));
+              }
+              LOGGER.info("Published topology version={}", candidate.version());
+              return candidate;
+            });
   }
 
   /** Asks every node what it holds, which also brings its topology up to this node's version. */
@@ -120,19 +122,24 @@ public final class TopologyService {
     if (candidate.version() > current.version() + 1) {
       throw TopologyRules.createConflict(
           "version=%d is not the successor of this node's version=%d"
-              .formatted(candidate.version(), current.version())); } else if (candidate.version() > current.version()) { TopologyRules.checkZonesKept(current, candidate); } }
+              .formatted(candidate.version(), current.version()));
+    } else if (candidate.version() > current.version()) {
+      TopologyRules.checkZonesKept(current, candidate);
+    }
+  }
 
   private CompletableFuture<Boolean> commitTopology(Topology candidate) {
     return metadataLog
         .publishTopology(candidate)
         .exceptionally(
             failure -> {
-              throw Futures.unwrap(failure) instanceof ServiceException error && error.getCategory() == ErrorCategory.UNAVAILABLE
-                  ? ServiceException.unavailable("topology_no_quorum", error.getDetail(), error.getRetryAfterMs())
+              throw Futures.unwrap(failure) instanceof ServiceException error
+                      && error.getCategory() == ErrorCategory.UNAVAILABLE
+                  ? ServiceException.unavailable(
+                      "topology_no_quorum", error.getDetail(), error.getRetryAfterMs())
                   : new CompletionException(Futures.unwrap(failure));
             });
   }
-
 
   private CompletableFuture<ClusterObservation> observeNodes(Topology topology) {
     Map<String, Inventory> inventories = new TreeMap<>();

@@ -1,12 +1,9 @@
 package com.caravel.adrollup.control;
 
-import java.io.IOException;
-import com.caravel.adrollup.metadata.MetadataLog;
-import java.io.UncheckedIOException;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.metadata.MetadataLog;
 import com.caravel.adrollup.mirror.DiskRegistry;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
@@ -15,6 +12,8 @@ import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.transport.DiskReserve;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -136,10 +135,12 @@ class TopologyServiceTest {
             });
     environments.put(nodeName, environment);
     try {
- MetadataLog log = new MetadataLog(environment, () -> {});
- log.start();
- services.put(nodeName, new TopologyService(environment, new DiskRegistry(environment), log));
-} catch (IOException e) { throw new UncheckedIOException(e); }
+      MetadataLog log = new MetadataLog(environment, () -> {});
+      log.start();
+      services.put(nodeName, new TopologyService(environment, new DiskRegistry(environment), log));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     simulation.await(getService(nodeName).start());
   }
 

@@ -1,16 +1,15 @@
 package com.caravel.adrollup.metadata;
 
-import java.util.concurrent.ConcurrentSkipListSet;
-
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Votes on entries. A started node may have an old or empty disk, so its votes count only once it
@@ -36,7 +35,10 @@ final class Acceptor {
     this.segments = segments;
     this.hasUnimportedDocuments = hasUnimportedDocuments;
     incarnation = environment.random().nextLong();
-    environment.rpc().register(LogProtocol.VOTE, (caller, request) -> castVote(caller.nodeName(), request.body()));
+    environment
+        .rpc()
+        .register(
+            LogProtocol.VOTE, (caller, request) -> castVote(caller.nodeName(), request.body()));
     environment
         .rpc()
         .register(
@@ -53,7 +55,10 @@ final class Acceptor {
 
   /** Returns whether this node is one of voters, and has merged the others' states. Thread-safe. */
   boolean canVote(List<String> voters) {
-    return voters.stream().filter(voter -> !mergedPeers.contains(voter)).toList().equals(List.of(environment.nodeName()));
+    return voters.stream()
+        .filter(voter -> !mergedPeers.contains(voter))
+        .toList()
+        .equals(List.of(environment.nodeName()));
   }
 
   /** Starts to merge the states that this node needs in order to vote. Call it regularly. */
@@ -75,7 +80,9 @@ final class Acceptor {
       mergedPeers.clear();
       incarnation = environment.random().nextLong();
       Ballot ballot = replica.getVote().acceptedBallot();
-      var _ = replica.updateVote(vote -> vote.acceptedBallot().equals(ballot) ? vote.dropAccepted() : vote);
+      var _ =
+          replica.updateVote(
+              vote -> vote.acceptedBallot().equals(ballot) ? vote.dropAccepted() : vote);
     }
   }
 
@@ -83,7 +90,8 @@ final class Acceptor {
     long startIncarnation = incarnation;
     var request = new LogProtocol.StateRequest(replica.getHead().index(), requestsMerge);
     var _ =
-        LogProtocol.callNode(environment, peer, LogProtocol.GET_STATE, request, LogProtocol.REQUEST_TIMEOUT_MS)
+        LogProtocol.callNode(
+                environment, peer, LogProtocol.GET_STATE, request, LogProtocol.REQUEST_TIMEOUT_MS)
             .thenCompose(state -> mergeState(peer, state))
             .whenComplete(
                 (_, failure) -> {
@@ -97,8 +105,14 @@ final class Acceptor {
 
   private CompletableFuture<?> mergeState(String peer, LogProtocol.NodeState state) {
     LogHead accepted = state.vote().accepted();
-    return (state.newerHead() == null ? CompletableFuture.allOf() : replica.learnHead(state.newerHead(), peer))
-        .thenCompose(_ -> accepted == null ? CompletableFuture.allOf() : replica.fetchSegments(accepted, peer))
+    return (state.newerHead() == null
+            ? CompletableFuture.allOf()
+            : replica.learnHead(state.newerHead(), peer))
+        .thenCompose(
+            _ ->
+                accepted == null
+                    ? CompletableFuture.allOf()
+                    : replica.fetchSegments(accepted, peer))
         .thenCompose(_ -> replica.updateVote(vote -> vote.mergeWith(state.vote())));
   }
 
@@ -116,11 +130,18 @@ final class Acceptor {
     Vote requested = new Vote(ballot, proposal == null ? Ballot.NONE : ballot, proposal);
     return replica
         .learnHead(request.base(), proposer)
-        .thenCompose(_ -> proposal == null ? CompletableFuture.allOf() : replica.fetchSegments(proposal, proposer))
+        .thenCompose(
+            _ ->
+                proposal == null
+                    ? CompletableFuture.allOf()
+                    : replica.fetchSegments(proposal, proposer))
         .thenCompose(
             _ ->
                 replica.updateVote(
-                    vote -> ballot.compareTo(vote.promisedBallot()) >= 0 ? vote.mergeWith(requested) : vote))
+                    vote ->
+                        ballot.compareTo(vote.promisedBallot()) >= 0
+                            ? vote.mergeWith(requested)
+                            : vote))
         .thenApply(_ -> describeState(baseIndex));
   }
 

@@ -1,16 +1,16 @@
 package com.caravel.adrollup.metadata;
 
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.Timer;
 import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
 import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
 import java.util.HashSet;
 import java.util.List;
-import com.caravel.adrollup.transport.NodeEnvironment;
-import java.util.function.Predicate;
 import java.util.Set;
-import com.caravel.adrollup.transport.Timer;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Keeps this node's copy of the log current and intact, also without a quorum of the voters. Event
@@ -34,7 +34,11 @@ final class CacheUpdater {
   private volatile boolean caughtUp;
   private int scrubCount;
 
-  CacheUpdater(NodeEnvironment environment, LogReplica replica, SegmentStore segments, BooleanSupplier hasUnimportedDocuments) {
+  CacheUpdater(
+      NodeEnvironment environment,
+      LogReplica replica,
+      SegmentStore segments,
+      BooleanSupplier hasUnimportedDocuments) {
     this.environment = environment;
     this.replica = replica;
     this.segments = segments;
@@ -76,18 +80,26 @@ final class CacheUpdater {
     List<String> nodeNames = listShuffledNodes();
     LogHead head = replica.getHead();
     return StatePoll.pollNodes(environment, head, nodeNames.subList(0, 1), _ -> true, 0)
-        .thenCompose(poll -> poll.getNewestHead().equals(head) ? segments.fetchSegments(head.segments(), nodeNames).thenApply(_ -> poll) : CompletableFuture.completedFuture(poll))
+        .thenCompose(
+            poll ->
+                poll.getNewestHead().equals(head)
+                    ? segments.fetchSegments(head.segments(), nodeNames).thenApply(_ -> poll)
+                    : CompletableFuture.completedFuture(poll))
         .thenCompose(this::learnNewestHead);
   }
 
   CompletableFuture<?> scrubNextSegment() {
     List<SegmentId> ids = replica.getHead().segments();
-    return ids.isEmpty() ? CompletableFuture.allOf() : repairSegment(ids.get(Math.floorMod(scrubCount++, ids.size())));
+    return ids.isEmpty()
+        ? CompletableFuture.allOf()
+        : repairSegment(ids.get(Math.floorMod(scrubCount++, ids.size())));
   }
 
   /** Verifies a segment, and copies it from another node if it is corrupt. */
   CompletableFuture<?> repairSegment(SegmentId id) {
-    return segments.verifySegment(id).thenCompose(_ -> segments.fetchSegments(List.of(id), listShuffledNodes()));
+    return segments
+        .verifySegment(id)
+        .thenCompose(_ -> segments.fetchSegments(List.of(id), listShuffledNodes()));
   }
 
   /**
@@ -98,14 +110,17 @@ final class CacheUpdater {
    */
   CompletableFuture<Set<String>> distributeHead(List<String> nodeNames, int requiredCount) {
     LogHead head = replica.getHead();
-    List<String> awaitedNodes = nodeNames.stream().filter(name -> !unresponsiveNodes.contains(name)).toList();
+    List<String> awaitedNodes =
+        nodeNames.stream().filter(name -> !unresponsiveNodes.contains(name)).toList();
     Set<String> holders = new TreeSet<>();
     Set<String> pendingNodes = new TreeSet<>(nodeNames);
     CompletableFuture<Boolean> finished = new CompletableFuture<>();
-    Timer timer = environment.loop().schedule(DISTRIBUTION_TIMEOUT_MS, () -> finished.complete(true));
+    Timer timer =
+        environment.loop().schedule(DISTRIBUTION_TIMEOUT_MS, () -> finished.complete(true));
     for (String nodeName : nodeNames) {
       var _ =
-          LogProtocol.callNode(environment, nodeName, LogProtocol.LEARN, head, DISTRIBUTION_REQUEST_TIMEOUT_MS)
+          LogProtocol.callNode(
+                  environment, nodeName, LogProtocol.LEARN, head, DISTRIBUTION_REQUEST_TIMEOUT_MS)
               .whenComplete(
                   (_, failure) -> {
                     pendingNodes.remove(nodeName);
@@ -114,7 +129,8 @@ final class CacheUpdater {
                       unresponsiveNodes.remove(nodeName);
                     }
                     if (pendingNodes.isEmpty()
-                        || (holders.size() >= requiredCount && Collections.disjoint(pendingNodes, awaitedNodes))) {
+                        || (holders.size() >= requiredCount
+                            && Collections.disjoint(pendingNodes, awaitedNodes))) {
                       finished.complete(true);
                     }
                   });
@@ -131,12 +147,17 @@ final class CacheUpdater {
     List<String> established = LogProtocol.listEstablishedNodes(environment.topology());
     int requiredCount = Math.ceilDiv(established.size(), 2);
     return StatePoll.pollNodes(
-            environment, replica.getHead(), established, poll -> poll.states().size() >= requiredCount, stragglerTimeoutMs)
+            environment,
+            replica.getHead(),
+            established,
+            poll -> poll.states().size() >= requiredCount,
+            stragglerTimeoutMs)
         .thenCompose(
             poll -> {
               if (poll.states().size() < requiredCount) {
                 throw LogProtocol.createUnavailableError(
-                    "%d central nodes answered, but %d must".formatted(poll.states().size(), requiredCount));
+                    "%d central nodes answered, but %d must"
+                        .formatted(poll.states().size(), requiredCount));
               }
               hasPolledCluster = true;
               return learnNewestHead(poll);
@@ -146,8 +167,10 @@ final class CacheUpdater {
   private void finishCatchUp(StatePoll poll) {
     if (!poll.getNewestHead().migrated()
         && !hasUnimportedDocuments.getAsBoolean()
-        && poll.states().values().stream().anyMatch(LogProtocol.NodeState::hasUnimportedDocuments)) {
-      throw LogProtocol.createUnavailableError("Other nodes have yet to import their documents into the metadata log");
+        && poll.states().values().stream()
+            .anyMatch(LogProtocol.NodeState::hasUnimportedDocuments)) {
+      throw LogProtocol.createUnavailableError(
+          "Other nodes have yet to import their documents into the metadata log");
     }
     caughtUp = true;
   }

@@ -1,11 +1,11 @@
 package com.caravel.adrollup.metadata;
 
+import com.caravel.adrollup.model.topology.Topology;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
-import com.caravel.adrollup.model.topology.Topology;
+import org.jspecify.annotations.Nullable;
 
 /** A request to change the {@link LogHead}. Applying one a second time changes no document. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -30,7 +30,8 @@ sealed interface Change {
    * Replaces inputs by output, which has those of their revisions that were the newest at
    * baseIndex. It conflicts with a later compaction, which may have dropped the other copy of one.
    */
-  record Compact(long baseIndex, List<SegmentId> inputs, @Nullable SegmentId output) implements Change {}
+  record Compact(long baseIndex, List<SegmentId> inputs, @Nullable SegmentId output)
+      implements Change {}
 
   /** It conflicts unless topology is the successor of the current one, and keeps the voters. */
   record PublishTopology(Topology topology) implements Change {}

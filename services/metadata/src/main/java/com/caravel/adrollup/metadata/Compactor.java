@@ -1,14 +1,14 @@
 package com.caravel.adrollup.metadata;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
 import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.TreeMap;
-import com.caravel.adrollup.transport.WorkerPool;
+import java.util.concurrent.CompletableFuture;
 
 /** Merges small segments, and rewrites those that are mostly superseded. Event loop only. */
 final class Compactor {
@@ -32,7 +32,8 @@ final class Compactor {
   private final LogClient client;
   private long checkedIndex;
 
-  Compactor(NodeEnvironment environment, LogReplica replica, SegmentStore segments, LogClient client) {
+  Compactor(
+      NodeEnvironment environment, LogReplica replica, SegmentStore segments, LogClient client) {
     this.environment = environment;
     this.replica = replica;
     this.segments = segments;
@@ -50,7 +51,10 @@ final class Compactor {
     if (index == checkedIndex
         || !view.isComplete()
         || view.head().segments().isEmpty()
-        || !view.head().selectVoters(environment.topology()).getFirst().equals(environment.nodeName())) {
+        || !view.head()
+            .selectVoters(environment.topology())
+            .getFirst()
+            .equals(environment.nodeName())) {
       return CompletableFuture.completedFuture(false);
     }
     return environment
@@ -66,7 +70,9 @@ final class Compactor {
               }
               return segments
                   .writeSegment(plan.liveRevisions())
-                  .thenCompose(output -> client.submitChange(new Change.Compact(index, plan.inputs(), output)));
+                  .thenCompose(
+                      output ->
+                          client.submitChange(new Change.Compact(index, plan.inputs(), output)));
             });
   }
 
@@ -116,7 +122,11 @@ final class Compactor {
     return inputs;
   }
 
-  private static List<Segment.Location> listLiveLocations(Segment segment, DocumentIndex documents) {
-    return segment.streamLocations().filter(location -> location.equals(documents.findLocation(location.id()))).toList();
+  private static List<Segment.Location> listLiveLocations(
+      Segment segment, DocumentIndex documents) {
+    return segment
+        .streamLocations()
+        .filter(location -> location.equals(documents.findLocation(location.id())))
+        .toList();
   }
 }

@@ -1,9 +1,9 @@
 package com.caravel.adrollup.metadata;
 
-import java.nio.ByteBuffer;
 import com.caravel.adrollup.transport.DiskFile;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 
 /** Reads a range of a file without holding it in memory. Closing the stream closes the file. */
 final class ContentStream extends InputStream {

@@ -26,8 +26,6 @@ public record DocumentId(String kind, String name, long version, String digest) 
   /** The kind of the documents that precede a query, and so must fit on a full disk. */
   public static final String READ_KIND = "feedreads";
 
-  
-
   private static final String PART = "([A-Za-z0-9_-]{1,64})";
   private static final Pattern TEXT_FORM =
       Pattern.compile(PART + "\\." + PART + "\\.(\\d{1,18})\\.([0-9a-f]{64})");

@@ -1,20 +1,20 @@
 package com.caravel.adrollup.metadata;
 
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import com.caravel.adrollup.transport.Futures;
-import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import com.caravel.adrollup.transport.NodeEnvironment;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.stream.Stream;
-import com.caravel.adrollup.transport.WorkerPool;
 
 /**
  * Moves this node's documents from outside the log into it: those of an earlier release, of a
@@ -62,7 +62,8 @@ final class DocumentImporter {
         && view.unimported().getSegments().isEmpty()) {
       return CompletableFuture.allOf();
     }
-    return Futures.repeatWhile(environment.loop(), () -> client.readCommitted().thenCompose(this::importNextChunk));
+    return Futures.repeatWhile(
+        environment.loop(), () -> client.readCommitted().thenCompose(this::importNextChunk));
   }
 
   /** Returns whether another step follows. */
@@ -73,20 +74,29 @@ final class DocumentImporter {
     return environment
         .loop()
         .offload(WorkerPool.DISK, () -> planChunk(view, localIds))
-        .thenCompose(revisions -> revisions.isEmpty() ? finishImport(view, localIds) : writeChunk(view, revisions));
+        .thenCompose(
+            revisions ->
+                revisions.isEmpty() ? finishImport(view, localIds) : writeChunk(view, revisions));
   }
 
   private CompletableFuture<Boolean> writeChunk(LogReplica.View view, List<Revision> revisions) {
     List<String> readSubjects =
-        Stream.concat(Stream.of(LogHead.MIGRATION), revisions.stream().map(revision -> revision.getId().kind()))
+        Stream.concat(
+                Stream.of(LogHead.MIGRATION),
+                revisions.stream().map(revision -> revision.getId().kind()))
             .distinct()
             .toList();
-    return client.prepareWrite(view.head().index(), readSubjects, revisions).thenCompose(client::submitChange).thenApply(_ -> true);
+    return client
+        .prepareWrite(view.head().index(), readSubjects, revisions)
+        .thenCompose(client::submitChange)
+        .thenApply(_ -> true);
   }
 
   private CompletableFuture<Boolean> finishImport(LogReplica.View view, List<DocumentId> localIds) {
     if (!view.head().hasImported(environment.nodeName())) {
-      return client.submitChange(new Change.FinishImport(view.head().index(), environment.nodeName())).thenApply(_ -> true);
+      return client
+          .submitChange(new Change.FinishImport(view.head().index(), environment.nodeName()))
+          .thenApply(_ -> true);
     }
     return replica
         .dropUnimported(view.unimported())
@@ -102,7 +112,8 @@ final class DocumentImporter {
                         }));
   }
 
-  private List<Revision> planChunk(LogReplica.View view, List<DocumentId> localIds) throws IOException {
+  private List<Revision> planChunk(LogReplica.View view, List<DocumentId> localIds)
+      throws IOException {
     List<DocumentId> sourceIds = new ArrayList<>(localIds);
     view.unimported().getKinds().forEach(kind -> sourceIds.addAll(view.unimported().listIds(kind)));
     sourceIds.removeIf(id -> id.kind().equals(OBSOLETE_KIND));
@@ -116,7 +127,8 @@ final class DocumentImporter {
       DocumentId targetId = selectTargetId(sourceId, stored, view.head().migrated());
       if (targetId == null
           || revisionsByKey.containsKey(targetId.getKey())
-          || !targetId.supersedes(view.documents().findRevision(targetId.kind(), targetId.name()))) {
+          || !targetId.supersedes(
+              view.documents().findRevision(targetId.kind(), targetId.name()))) {
         continue;
       }
       byte[] content = readSourceContent(view, sourceId);
@@ -127,7 +139,8 @@ final class DocumentImporter {
       if (stored != null && Ledger.isDisplacedBy(stored, targetId) && targetId.equals(sourceId)) {
         DocumentId displacedId = Ledger.createDisplacedId(stored);
         Segment.Location location = Objects.requireNonNull(view.documents().findLocation(stored));
-        revisionsByKey.put(displacedId.getKey(), new Revision(displacedId, files.readContent(location)));
+        revisionsByKey.put(
+            displacedId.getKey(), new Revision(displacedId, files.readContent(location)));
       }
       byteCount += content.length;
       if (byteCount >= MAX_CHUNK_BYTES || revisionsByKey.size() >= MAX_CHUNK_REVISIONS) {
@@ -138,17 +151,23 @@ final class DocumentImporter {
   }
 
   /** Returns the id under which the log takes sourceId unless it has a newer revision, or null. */
-  private @Nullable DocumentId selectTargetId(DocumentId sourceId, @Nullable DocumentId stored, boolean isLate) {
+  private @Nullable DocumentId selectTargetId(
+      DocumentId sourceId, @Nullable DocumentId stored, boolean isLate) {
     if (!isLate || sourceId.name().equals(environment.nodeName())) {
-      return stored != null && Ledger.isDisplacedBy(sourceId, stored) ? Ledger.createDisplacedId(sourceId) : sourceId;
+      return stored != null && Ledger.isDisplacedBy(sourceId, stored)
+          ? Ledger.createDisplacedId(sourceId)
+          : sourceId;
     } else if (!sourceId.kind().equals(Ledger.DOCUMENT_KIND)) {
       return stored == null ? sourceId : null;
     }
-    return stored != null && stored.digest().equals(sourceId.digest()) ? null : Ledger.createDisplacedId(sourceId);
+    return stored != null && stored.digest().equals(sourceId.digest())
+        ? null
+        : Ledger.createDisplacedId(sourceId);
   }
 
   /** Returns null for a corrupt revision, of which other nodes have copies. */
-  private byte @Nullable [] readSourceContent(LogReplica.View view, DocumentId id) throws IOException {
+  private byte @Nullable [] readSourceContent(LogReplica.View view, DocumentId id)
+      throws IOException {
     Segment.Location location = view.unimported().findLocation(id);
     try {
       return location == null ? localDocuments.readContent(id) : files.readContent(location);

@@ -1,13 +1,13 @@
 package com.caravel.adrollup.metadata;
 
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The newest revision of each document in a set of segments. Immutable. */
 final class DocumentIndex {
@@ -15,7 +15,9 @@ final class DocumentIndex {
 
   /** The documents of one kind. ids are in the order of their keys. */
   private record KindIndex(
-      Set<SegmentId> sources, List<DocumentId> ids, Map<String, Segment.Location> locationsByName) {}
+      Set<SegmentId> sources,
+      List<DocumentId> ids,
+      Map<String, Segment.Location> locationsByName) {}
 
   private final List<Segment> segments;
   private final Map<String, KindIndex> indexesByKind;
@@ -85,7 +87,8 @@ final class DocumentIndex {
     }
     return new KindIndex(
         sourceIds,
-        DocumentId.selectNewest(locationsByName.values().stream().map(Segment.Location::id).toList()),
+        DocumentId.selectNewest(
+            locationsByName.values().stream().map(Segment.Location::id).toList()),
         locationsByName);
   }
 }

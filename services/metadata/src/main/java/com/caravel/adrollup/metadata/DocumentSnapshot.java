@@ -1,8 +1,8 @@
 package com.caravel.adrollup.metadata;
 
+import com.caravel.adrollup.model.topology.Topology;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import com.caravel.adrollup.model.topology.Topology;
 
 /** The documents as of one committed entry of the log. Immutable. */
 public final class DocumentSnapshot {

@@ -1,30 +1,30 @@
 package com.caravel.adrollup.metadata;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.io.ByteArrayInputStream;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
+import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import com.caravel.adrollup.transport.NodeEnvironment;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import com.caravel.adrollup.model.error.ServiceException;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The documents of the {@link MetadataLog}, such as statements and catalog entries. Of the
- * revisions of one document, the highest wins. Thread-safe; methods block unless stated, so they are
- * not for the event loop.
+ * revisions of one document, the highest wins. Thread-safe; methods block unless stated, so they
+ * are not for the event loop.
  *
  * <p>There are three kinds of reads:
  *
@@ -82,19 +82,24 @@ public final class DocumentStore {
    *
    * @return false if a document of one of readKinds has changed since snapshot
    */
-  public boolean commitRevisions(DocumentSnapshot snapshot, List<String> readKinds, List<Revision> revisions)
+  public boolean commitRevisions(
+      DocumentSnapshot snapshot, List<String> readKinds, List<Revision> revisions)
       throws IOException, InterruptedException {
     if (revisions.isEmpty()
-        || awaitResult(log.writeRevisions(snapshot.getView().head().index(), readKinds, revisions), TIMEOUT_MS)) {
+        || awaitResult(
+            log.writeRevisions(snapshot.getView().head().index(), readKinds, revisions),
+            TIMEOUT_MS)) {
       return true;
     }
     // A write that was repeated after a lost response conflicts with itself.
     DocumentIndex committed = log.getView().documents();
-    return revisions.stream().allMatch(revision -> committed.findLocation(revision.getId()) != null);
+    return revisions.stream()
+        .allMatch(revision -> committed.findLocation(revision.getId()) != null);
   }
 
   /** Commits a revision, which has no effect if the document has a higher one. */
-  public void putDocument(String kind, String name, long version, byte[] content) throws IOException, InterruptedException {
+  public void putDocument(String kind, String name, long version, byte[] content)
+      throws IOException, InterruptedException {
     Revision revision = Revision.create(kind, name, version, content);
     var _ = commitRevisions(readSnapshot(), List.of(), List.of(revision));
   }
@@ -112,23 +117,29 @@ public final class DocumentStore {
    * Without a quorum, only this node has it until there is one. The caller has listed the document,
    * and serializes its writes.
    */
-  public void publishOwnDocument(String kind, byte[] content) throws IOException, InterruptedException {
+  public void publishOwnDocument(String kind, byte[] content)
+      throws IOException, InterruptedException {
     Revision revision = createOwnRevision(kind, content);
     localDocuments.writeContent(revision.getId(), content);
     try {
       var _ = awaitResult(log.offerRevision(revision), OWN_DOCUMENT_TIMEOUT_MS);
       var _ = distributeWrites();
     } catch (IOException | ServiceException e) {
-      LOGGER.warn("The document of kind={} is on this node's disk only, until the voters have it: {}", kind, e.toString());
+      LOGGER.warn(
+          "The document of kind={} is on this node's disk only, until the voters have it: {}",
+          kind,
+          e.toString());
     }
   }
 
   /** Works like {@link #publishOwnDocument}, but throws unless a majority of the nodes has it. */
-  public void broadcastOwnDocument(String kind, byte[] content) throws IOException, InterruptedException {
+  public void broadcastOwnDocument(String kind, byte[] content)
+      throws IOException, InterruptedException {
     DocumentSnapshot snapshot = readSnapshot();
     var _ = commitRevisions(snapshot, List.of(), List.of(createOwnRevision(kind, content)));
     if (!distributeWrites()) {
-      throw LogProtocol.createUnavailableError("The document of kind=%s is on no majority of the central nodes".formatted(kind));
+      throw LogProtocol.createUnavailableError(
+          "The document of kind=%s is on no majority of the central nodes".formatted(kind));
     }
   }
 
@@ -162,9 +173,12 @@ public final class DocumentStore {
   }
 
   /** Returns the newest content of a document, or null if it does not exist. */
-  public byte @Nullable [] getDocument(String kind, String name) throws IOException, InterruptedException {
+  public byte @Nullable [] getDocument(String kind, String name)
+      throws IOException, InterruptedException {
     refreshUnlessImmutable(kind, name);
-    for (var id = findStoredRevision(kind, name); id.isPresent(); id = findStoredRevision(kind, name)) {
+    for (var id = findStoredRevision(kind, name);
+        id.isPresent();
+        id = findStoredRevision(kind, name)) {
       byte[] content = readLocalContent(id.get());
       if (content != null) {
         return content;
@@ -174,9 +188,12 @@ public final class DocumentStore {
   }
 
   /** Works like {@link #getDocument}, without holding the content in memory. */
-  public @Nullable InputStream openDocument(String kind, String name) throws IOException, InterruptedException {
+  public @Nullable InputStream openDocument(String kind, String name)
+      throws IOException, InterruptedException {
     refreshUnlessImmutable(kind, name);
-    for (var id = findStoredRevision(kind, name); id.isPresent(); id = findStoredRevision(kind, name)) {
+    for (var id = findStoredRevision(kind, name);
+        id.isPresent();
+        id = findStoredRevision(kind, name)) {
       InputStream content = openLocalContent(id.get());
       if (content != null) {
         return content;
@@ -189,12 +206,15 @@ public final class DocumentStore {
    * Returns this node's revisions of kind, or only that of name unless it is null. Once the node
    * has caught up, this needs no peer.
    */
-  public List<DocumentId> listLocally(String kind, @Nullable String name) throws IOException, InterruptedException {
+  public List<DocumentId> listLocally(String kind, @Nullable String name)
+      throws IOException, InterruptedException {
     log.getReadGuard().run();
     if (!isCaughtUp()) {
       refreshCache();
     }
-    return name == null ? listLocalDocuments(kind) : findStoredRevision(kind, name).stream().toList();
+    return name == null
+        ? listLocalDocuments(kind)
+        : findStoredRevision(kind, name).stream().toList();
   }
 
   /** Returns this node's revisions of kind, in the order of their keys. Does not block. */
@@ -202,9 +222,13 @@ public final class DocumentStore {
     // In this order, a revision that is being imported is in one of the two.
     List<DocumentId> localIds = localDocuments.listIds(kind + '.');
     LogReplica.View view = log.getView();
-    List<DocumentId> uncommitted = selectVisible(Stream.concat(localIds.stream(), view.unimported().listIds(kind).stream()), view);
+    List<DocumentId> uncommitted =
+        selectVisible(
+            Stream.concat(localIds.stream(), view.unimported().listIds(kind).stream()), view);
     List<DocumentId> committed = view.documents().listIds(kind);
-    return uncommitted.isEmpty() ? committed : DocumentId.selectNewest(Stream.concat(uncommitted.stream(), committed.stream()).toList());
+    return uncommitted.isEmpty()
+        ? committed
+        : DocumentId.selectNewest(Stream.concat(uncommitted.stream(), committed.stream()).toList());
   }
 
   /** Returns this node's revision of a document, however old. Does not block. */
@@ -232,17 +256,21 @@ public final class DocumentStore {
   /** Works like {@link #readLocalContent}, without holding a committed content in memory. */
   public @Nullable InputStream openLocalContent(DocumentId id) throws IOException {
     byte[] content = localDocuments.readContent(id);
-    return content != null ? new ByteArrayInputStream(content) : readFromSegment(id, log.getSegmentFiles()::openContent);
+    return content != null
+        ? new ByteArrayInputStream(content)
+        : readFromSegment(id, log.getSegmentFiles()::openContent);
   }
 
   /** Returns the content of a revision of snapshot, even if it has been replaced since. */
   public byte[] readContent(DocumentSnapshot snapshot, DocumentId id) throws IOException {
     Segment.Location location = log.getView().documents().findLocation(id);
     return readWithRepair(
-        Objects.requireNonNullElse(location, snapshot.getView().documents().findLocation(id)), log.getSegmentFiles()::readContent);
+        Objects.requireNonNullElse(location, snapshot.getView().documents().findLocation(id)),
+        log.getSegmentFiles()::readContent);
   }
 
-  private <T> @Nullable T readFromSegment(DocumentId id, ContentReader<T> reader) throws IOException {
+  private <T> @Nullable T readFromSegment(DocumentId id, ContentReader<T> reader)
+      throws IOException {
     LogReplica.View view = log.getView();
     Segment.Location location = view.documents().findLocation(id);
     if (location == null) {
@@ -251,7 +279,8 @@ public final class DocumentStore {
     return location == null ? null : readWithRepair(location, reader);
   }
 
-  private <T> T readWithRepair(Segment.Location location, ContentReader<T> reader) throws IOException {
+  private <T> T readWithRepair(Segment.Location location, ContentReader<T> reader)
+      throws IOException {
     try {
       return reader.readContent(location);
     } catch (IOException e) {
@@ -263,7 +292,8 @@ public final class DocumentStore {
       var _ = awaitResult(log.repairSegment(location.segment()), REPAIR_TIMEOUT_MS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new InterruptedIOException("Interrupted during the repair of document=" + location.id());
+      throw new InterruptedIOException(
+          "Interrupted during the repair of document=" + location.id());
     }
     return reader.readContent(location);
   }
@@ -278,11 +308,13 @@ public final class DocumentStore {
   }
 
   private Revision createOwnRevision(String kind, byte[] content) {
-    long version = findStoredRevision(kind, environment.nodeName()).map(DocumentId::version).orElse(0L);
+    long version =
+        findStoredRevision(kind, environment.nodeName()).map(DocumentId::version).orElse(0L);
     return Revision.create(kind, environment.nodeName(), version + 1, content);
   }
 
-  private void refreshUnlessImmutable(String kind, String name) throws IOException, InterruptedException {
+  private void refreshUnlessImmutable(String kind, String name)
+      throws IOException, InterruptedException {
     if (findStoredRevision(kind, name).filter(id -> id.version() == 0).isEmpty()) {
       refreshCache();
     }
@@ -293,11 +325,13 @@ public final class DocumentStore {
     var _ = awaitResult(log.refreshCache(), TIMEOUT_MS);
   }
 
-  private static <T> T awaitResult(CompletableFuture<T> future, long timeoutMs) throws IOException, InterruptedException {
+  private static <T> T awaitResult(CompletableFuture<T> future, long timeoutMs)
+      throws IOException, InterruptedException {
     try {
       return future.get(timeoutMs, TimeUnit.MILLISECONDS);
     } catch (TimeoutException _) {
-      throw LogProtocol.createUnavailableError("The metadata log did not answer within timeoutMs=" + timeoutMs);
+      throw LogProtocol.createUnavailableError(
+          "The metadata log did not answer within timeoutMs=" + timeoutMs);
     } catch (ExecutionException e) {
       if (Futures.unwrap(e) instanceof RuntimeException cause) {
         throw cause;

@@ -1,14 +1,14 @@
 package com.caravel.adrollup.metadata;
 
+import com.caravel.adrollup.model.topology.Topology;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import java.util.stream.Stream;
-import com.caravel.adrollup.model.topology.Topology;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies changes in order to a {@link LogHead}, which gives the next entry. */
 final class EntryBuilder {
@@ -43,7 +43,8 @@ final class EntryBuilder {
       return false;
     }
     switch (change) {
-      case Change.Write write -> write.writtenKinds().forEach(kind -> changeIndexes.put(kind, index));
+      case Change.Write write ->
+          write.writtenKinds().forEach(kind -> changeIndexes.put(kind, index));
       case Change.Compact compact -> {
         compact.inputs().forEach(segments::remove);
         changeIndexes.put(LogHead.COMPACTION, index);
@@ -58,7 +59,7 @@ final class EntryBuilder {
       case Change.Advance _ -> {}
     }
     segments.addAll(change.listNewSegments());
- hasChange |= !(change instanceof Change.Advance advance) || advance.minIndex() > base.index();
+    hasChange |= !(change instanceof Change.Advance advance) || advance.minIndex() > base.index();
     return true;
   }
 

@@ -1,22 +1,22 @@
 package com.caravel.adrollup.metadata;
 
+import com.caravel.adrollup.model.settings.LineageSettings;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import java.io.IOException;
-import com.caravel.adrollup.model.settings.LineageSettings;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import java.nio.charset.StandardCharsets;
 
 /**
  * An append-only list of short texts in the {@link MetadataLog}. Thread-safe; methods block.
  *
  * <p>Each entry is a document, named by its sequence number, whose version is the topology version
- * of its append. That gives its lineage, by which the ledgers of two lineages merge after a mistaken
- * takeover. See journal/statement-chains.md.
+ * of its append. That gives its lineage, by which the ledgers of two lineages merge after a
+ * mistaken takeover. See journal/statement-chains.md.
  */
 public final class Ledger {
   public static final String DOCUMENT_KIND = "ledger";
@@ -24,7 +24,9 @@ public final class Ledger {
   /** Immutable copies of entries that another lineage has replaced, named SEQUENCE-DIGEST. */
   public static final String DISPLACED_KIND = "displaced-ledger";
 
-  /** The id in the entry with which earlier releases fenced an empty ledger. No statement has it. */
+  /**
+   * The id in the entry with which earlier releases fenced an empty ledger. No statement has it.
+   */
   public static final String NO_OP_ID = "none";
 
   private static final int DISPLACED_NAME_DIGEST_LENGTH = 32;
@@ -41,7 +43,8 @@ public final class Ledger {
     List<DocumentId> ids = dropAbandoned(snapshot.listIds(DOCUMENT_KIND));
     int count = countConsecutive(ids);
     if (count < ids.size()) {
-      throw LogProtocol.createUnavailableError("The ledger lacks the entry with sequence=" + (count + 1));
+      throw LogProtocol.createUnavailableError(
+          "The ledger lacks the entry with sequence=" + (count + 1));
     }
     return readEntries(ids, id -> documents.readContent(snapshot, id));
   }
@@ -65,7 +68,9 @@ public final class Ledger {
   /** Returns the displaced entries that this node has. It asks no other node. */
   public List<String> listLocalDisplacedEntries() throws IOException {
     return readEntries(
-        selectDisplaced(documents.listLocalDocuments(DOCUMENT_KIND), documents.listLocalDocuments(DISPLACED_KIND)),
+        selectDisplaced(
+            documents.listLocalDocuments(DOCUMENT_KIND),
+            documents.listLocalDocuments(DISPLACED_KIND)),
         documents::readLocalContent);
   }
 
@@ -79,12 +84,19 @@ public final class Ledger {
     int sequence = dropAbandoned(snapshot.listIds(DOCUMENT_KIND)).size() + 1;
     String name = String.format(Locale.ROOT, "%010d", sequence);
     List<Revision> revisions = new ArrayList<>(attachments);
-    revisions.add(Revision.create(DOCUMENT_KIND, name, snapshot.getTopology().version(), entry.getBytes(StandardCharsets.UTF_8)));
+    revisions.add(
+        Revision.create(
+            DOCUMENT_KIND,
+            name,
+            snapshot.getTopology().version(),
+            entry.getBytes(StandardCharsets.UTF_8)));
     DocumentId abandoned = snapshot.findRevision(DOCUMENT_KIND, name);
     if (abandoned != null && isDisplacedBy(abandoned, revisions.getLast().getId())) {
-      revisions.add(new Revision(createDisplacedId(abandoned), documents.readContent(snapshot, abandoned)));
+      revisions.add(
+          new Revision(createDisplacedId(abandoned), documents.readContent(snapshot, abandoned)));
     }
-    return documents.commitRevisions(snapshot, List.of(DOCUMENT_KIND, DISPLACED_KIND, LogHead.TOPOLOGY), revisions);
+    return documents.commitRevisions(
+        snapshot, List.of(DOCUMENT_KIND, DISPLACED_KIND, LogHead.TOPOLOGY), revisions);
   }
 
   /** Returns whether revision is an entry that successor, of a later lineage, differs from. */
@@ -106,7 +118,8 @@ public final class Ledger {
     return revisions.subList(dropAbandoned(revisions).size(), revisions.size());
   }
 
-  private static List<DocumentId> selectDisplaced(List<DocumentId> revisions, List<DocumentId> displacedCopies) {
+  private static List<DocumentId> selectDisplaced(
+      List<DocumentId> revisions, List<DocumentId> displacedCopies) {
     List<DocumentId> ids = new ArrayList<>(displacedCopies);
     ids.addAll(selectAbandoned(revisions));
     ids.sort(Comparator.comparing(DocumentId::name));
@@ -150,7 +163,8 @@ public final class Ledger {
       if (entry == null) {
         byte[] content = reader.readContent(id);
         if (content == null) {
-          throw LogProtocol.createUnavailableError("The ledger entry with sequence=%s is being replaced".formatted(id.name()));
+          throw LogProtocol.createUnavailableError(
+              "The ledger entry with sequence=%s is being replaced".formatted(id.name()));
         }
         entry = new String(content, StandardCharsets.UTF_8);
         entriesByDigest.put(id.digest(), entry);

@@ -1,16 +1,16 @@
 package com.caravel.adrollup.metadata;
 
-import java.util.concurrent.ConcurrentSkipListMap;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.DiskReserve;
+import com.caravel.adrollup.transport.UnreadableFileException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.NavigableMap;
-import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
-import com.caravel.adrollup.transport.UnreadableFileException;
 
 /**
  * The revisions on this node's disk that may not be in the log yet. {@link DocumentImporter} moves
@@ -67,7 +67,8 @@ final class LocalDocuments {
     if (id.supersedes(idsByKey.get(id.getKey()))) {
       preserveDisplacedEntry(id);
       if (id.kind().equals(DocumentId.READ_KIND)) {
-        DiskReserve.runAppend(disk, content.length, () -> disk.writeAtomically(getPath(id), content));
+        DiskReserve.runAppend(
+            disk, content.length, () -> disk.writeAtomically(getPath(id), content));
       } else {
         disk.writeAtomically(getPath(id), content);
       }
@@ -125,7 +126,8 @@ final class LocalDocuments {
   }
 
   private void keepNewerRevision(DocumentId id) throws IOException {
-    DocumentId obsolete = id.supersedes(idsByKey.get(id.getKey())) ? idsByKey.put(id.getKey(), id) : id;
+    DocumentId obsolete =
+        id.supersedes(idsByKey.get(id.getKey())) ? idsByKey.put(id.getKey(), id) : id;
     if (obsolete != null) {
       disk.delete(getPath(obsolete));
     }

@@ -1,11 +1,11 @@
 package com.caravel.adrollup.metadata;
 
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import com.caravel.adrollup.transport.Futures;
-import java.util.List;
-import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.model.error.ServiceException;
 
 /** Reads and changes the log through a quorum of the voters. Event loop only. */
 final class LogClient {
@@ -54,24 +54,30 @@ final class LogClient {
 
   /** Returns false if change conflicts. After a failure, it may be applied now or later. */
   CompletableFuture<Boolean> submitChange(Change change) {
-    return pollVoters(LogProtocol.STRAGGLER_TIMEOUT_MS).thenCompose(poll -> sendChange(poll, change));
+    return pollVoters(LogProtocol.STRAGGLER_TIMEOUT_MS)
+        .thenCompose(poll -> sendChange(poll, change));
   }
 
   /** Stores revisions on this node's disk, and returns the change that adds them. */
-  CompletableFuture<Change> prepareWrite(long baseIndex, List<String> readSubjects, List<Revision> revisions) {
-    List<String> kinds = revisions.stream().map(revision -> revision.getId().kind()).distinct().toList();
+  CompletableFuture<Change> prepareWrite(
+      long baseIndex, List<String> readSubjects, List<Revision> revisions) {
+    List<String> kinds =
+        revisions.stream().map(revision -> revision.getId().kind()).distinct().toList();
     return segments
         .writeSegment(revisions)
         .thenApply(segment -> new Change.Write(baseIndex, readSubjects, kinds, segment));
   }
 
   /** Calls operation again after each failure: once, and then until retryPeriodMs have passed. */
-  <T> CompletableFuture<T> runWithRetries(long retryPeriodMs, Callable<CompletableFuture<T>> operation) {
+  <T> CompletableFuture<T> runWithRetries(
+      long retryPeriodMs, Callable<CompletableFuture<T>> operation) {
     long deadlineMs = environment.clock().getMonotonicMs() + retryPeriodMs;
-    return Futures.invokeSafely(operation).exceptionallyCompose(_ -> retryUntil(deadlineMs, operation));
+    return Futures.invokeSafely(operation)
+        .exceptionallyCompose(_ -> retryUntil(deadlineMs, operation));
   }
 
-  private <T> CompletableFuture<T> retryUntil(long deadlineMs, Callable<CompletableFuture<T>> operation) {
+  private <T> CompletableFuture<T> retryUntil(
+      long deadlineMs, Callable<CompletableFuture<T>> operation) {
     return LogProtocol.sleep(environment.loop(), RETRY_DELAY_MS)
         .thenCompose(_ -> Futures.invokeSafely(operation))
         .exceptionallyCompose(
@@ -90,15 +96,22 @@ final class LogClient {
   }
 
   private boolean hasQuorum(StatePoll poll, LogHead head) {
-    return poll.selectAvailable(head.selectVoters(environment.topology())).size() >= LogHead.QUORUM_SIZE;
+    return poll.selectAvailable(head.selectVoters(environment.topology())).size()
+        >= LogHead.QUORUM_SIZE;
   }
 
   /** Learns the newest head of the voters, and fails unless a quorum of its voters can vote. */
   private CompletableFuture<StatePoll> pollVoters(long stragglerTimeoutMs) {
     LogHead known = replica.getHead();
     List<String> nodeNames = known.listVotersAndCandidates(environment.topology());
-    return StatePoll.pollNodes(environment, known, nodeNames, poll -> hasQuorum(poll, poll.getNewestHead()), stragglerTimeoutMs)
-        .thenCompose(poll -> poll.learnNewestHead(replica, environment.nodeName()).thenApply(_ -> poll))
+    return StatePoll.pollNodes(
+            environment,
+            known,
+            nodeNames,
+            poll -> hasQuorum(poll, poll.getNewestHead()),
+            stragglerTimeoutMs)
+        .thenCompose(
+            poll -> poll.learnNewestHead(replica, environment.nodeName()).thenApply(_ -> poll))
         .thenCompose(
             poll -> {
               List<String> voters = poll.getNewestHead().selectVoters(environment.topology());
@@ -113,25 +126,35 @@ final class LogClient {
 
   private CompletableFuture<Boolean> sendChange(StatePoll poll, Change change) {
     List<String> voters = poll.getNewestHead().selectVoters(environment.topology());
-    
+
     List<String> available = poll.selectAvailable(voters);
     String proposer =
         available.stream()
             .filter(voter -> !voter.equals(failedProposer))
             .findFirst()
             .orElseThrow(() -> poll.createNoQuorumError(voters));
-    long timeoutMs = SUBMIT_TIMEOUT_MS + COPIES_PER_SUBMISSION * LogProtocol.computeTimeoutMs(change.listNewSegments());
-    return LogProtocol.callNode(environment, proposer, LogProtocol.SUBMIT, new LogProtocol.SubmitRequest(change), timeoutMs)
+    long timeoutMs =
+        SUBMIT_TIMEOUT_MS
+            + COPIES_PER_SUBMISSION * LogProtocol.computeTimeoutMs(change.listNewSegments());
+    return LogProtocol.callNode(
+            environment,
+            proposer,
+            LogProtocol.SUBMIT,
+            new LogProtocol.SubmitRequest(change),
+            timeoutMs)
         .handle(
             (outcome, failure) -> {
               failedProposer = failure == null ? "" : proposer;
               if (failure != null) {
                 throw Futures.unwrap(failure) instanceof ServiceException error
                     ? LogProtocol.createUnavailableError(error.getDetail())
-                    : LogProtocol.createUnavailableError("node=%s did not confirm the change".formatted(proposer));
+                    : LogProtocol.createUnavailableError(
+                        "node=%s did not confirm the change".formatted(proposer));
               }
               return outcome;
             })
-        .thenCompose(outcome -> replica.learnHead(outcome.head(), proposer).thenApply(_ -> outcome.applied()));
+        .thenCompose(
+            outcome ->
+                replica.learnHead(outcome.head(), proposer).thenApply(_ -> outcome.applied()));
   }
 }

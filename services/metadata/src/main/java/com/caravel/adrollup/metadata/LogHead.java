@@ -1,11 +1,11 @@
 package com.caravel.adrollup.metadata;
 
 import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.topology.Topology;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
-import com.caravel.adrollup.model.topology.Topology;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of the metadata log after one entry.

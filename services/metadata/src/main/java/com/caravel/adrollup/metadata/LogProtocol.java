@@ -1,21 +1,21 @@
 package com.caravel.adrollup.metadata;
 
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.ShardState;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.Access;
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Lane;
-import java.util.List;
-import java.util.Map;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.model.topology.NodeSpec;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.model.topology.ShardState;
-import com.caravel.adrollup.model.topology.Topology;
 
 /** The messages of the metadata log. All requests are idempotent. */
 final class LogProtocol {
@@ -48,13 +48,15 @@ final class LogProtocol {
       boolean hasUnimportedDocuments) {
     /** Returns whether nodeName, which has this state, may vote as one of voters. */
     boolean canVote(String nodeName, List<String> voters) {
-      return listAwaitedPeers(nodeName, voters).isEmpty(); }
+      return listAwaitedPeers(nodeName, voters).isEmpty();
+    }
 
-String describeAwaitedPeers(String nodeName, List<String> voters) {
-  return "it has not reached %s since it started".formatted(String.join(" and ", listAwaitedPeers(nodeName, voters)));
-}
+    String describeAwaitedPeers(String nodeName, List<String> voters) {
+      return "it has not reached %s since it started"
+          .formatted(String.join(" and ", listAwaitedPeers(nodeName, voters)));
+    }
 
-private List<String> listAwaitedPeers(String nodeName, List<String> voters) {
+    private List<String> listAwaitedPeers(String nodeName, List<String> voters) {
       return voters.stream()
           .filter(name -> !name.equals(nodeName) && !mergedPeers.contains(name))
           .toList();
@@ -95,7 +97,11 @@ private List<String> listAwaitedPeers(String nodeName, List<String> voters) {
   private LogProtocol() {}
 
   static <Q, R> CompletableFuture<R> callNode(
-      NodeEnvironment environment, String nodeName, Endpoint<Q, R> endpoint, Q request, long timeoutMs) {
+      NodeEnvironment environment,
+      String nodeName,
+      Endpoint<Q, R> endpoint,
+      Q request,
+      long timeoutMs) {
     return environment
         .rpc()
         .call(nodeName, Lane.CONTROL, endpoint, Message.of(request), timeoutMs)
@@ -126,10 +132,11 @@ private List<String> listAwaitedPeers(String nodeName, List<String> voters) {
   }
 
   static ServiceException createNoQuorumError(Map<String, String> problemsByVoter) {
- return createUnavailableError("The metadata log needs %d voters: %s".formatted(LogHead.QUORUM_SIZE, problemsByVoter));
-}
+    return createUnavailableError(
+        "The metadata log needs %d voters: %s".formatted(LogHead.QUORUM_SIZE, problemsByVoter));
+  }
 
-static ServiceException createUnavailableError(String detail) {
+  static ServiceException createUnavailableError(String detail) {
     return ServiceException.unavailable("documents_unavailable", detail, RETRY_AFTER_MS);
   }
 }

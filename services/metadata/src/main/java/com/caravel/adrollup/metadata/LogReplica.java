@@ -1,29 +1,29 @@
 package com.caravel.adrollup.metadata;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.DiskReserve;
 import com.caravel.adrollup.transport.Empty;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.model.topology.NodeSpec;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import com.caravel.adrollup.transport.SerialExecutor;
-import com.caravel.adrollup.model.error.ServiceException;
-import java.util.Set;
 import com.caravel.adrollup.transport.StateFile;
-import java.util.stream.Stream;
-import com.caravel.adrollup.model.topology.Topology;
-import java.util.function.UnaryOperator;
 import com.caravel.adrollup.transport.UnreadableFileException;
 import com.caravel.adrollup.transport.WorkerPool;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A central node's durable copy of the log, and its acceptor's vote. The state is on disk, with
@@ -68,8 +68,7 @@ final class LogReplica {
   private final NodeEnvironment environment;
   private final SegmentStore segments;
   private final SerialExecutor updates;
-  
-  
+
   private State state;
 
   /** The state that is being written, or else state. */
@@ -84,8 +83,11 @@ final class LogReplica {
     this.segments = segments;
     updates = new SerialExecutor(environment.loop());
     LogHead initial = LogHead.createInitial(environment.topology());
-    state = Objects.requireNonNullElse(readState(environment.disk()), new State(initial, List.of(), Vote.NONE)).advanceTo(initial);
- pendingState = state;
+    state =
+        Objects.requireNonNullElse(
+                readState(environment.disk()), new State(initial, List.of(), Vote.NONE))
+            .advanceTo(initial);
+    pendingState = state;
     view =
         new View(
             state.head(),
@@ -113,11 +115,9 @@ final class LogReplica {
         : new View(initial, DocumentIndex.EMPTY, current.documents());
   }
 
-
   Vote getVote() {
     return state.vote().dropDecided(getHead().index());
   }
-
 
   /**
    * Stores a committed head unless it is outdated, and copies the segments that this node lacks.
@@ -152,7 +152,10 @@ final class LogReplica {
     NodeSpec self = topology.findNode(environment.nodeName());
     for (String nodeName : head.selectVoters(topology)) {
       NodeSpec voter = topology.findNode(nodeName);
-      if (self != null && voter != null && !self.zone().isEmpty() && voter.zone().equals(self.zone())) {
+      if (self != null
+          && voter != null
+          && !self.zone().isEmpty()
+          && voter.zone().equals(self.zone())) {
         sources.addFirst(nodeName);
       }
     }
@@ -176,7 +179,9 @@ final class LogReplica {
         current ->
             new State(
                 current.head(),
-                current.unimportedSegments().stream().filter(id -> !importedIds.contains(id)).toList(),
+                current.unimportedSegments().stream()
+                    .filter(id -> !importedIds.contains(id))
+                    .toList(),
                 current.vote()));
   }
 
@@ -185,7 +190,6 @@ final class LogReplica {
     referencedIds.addAll(listSegments(state));
     segments.deleteUnusedSegments(referencedIds);
   }
-
 
   private CompletableFuture<Boolean> updateState(UnaryOperator<State> update) {
     return updates.submit(
@@ -229,7 +233,7 @@ final class LogReplica {
               state = next;
               view = newView;
               hasWrittenFile = true;
-              
+
               return true;
             });
   }
@@ -239,9 +243,9 @@ final class LogReplica {
         "node=%s has yet to copy a segment of the metadata log".formatted(environment.nodeName()));
   }
 
-
   private static List<SegmentId> listSegments(State state) {
-    return Stream.of(state.head().segments(), state.unimportedSegments(), state.vote().listSegments())
+    return Stream.of(
+            state.head().segments(), state.unimportedSegments(), state.vote().listSegments())
         .flatMap(List::stream)
         .toList();
   }

@@ -1,18 +1,18 @@
 package com.caravel.adrollup.metadata;
 
-import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.function.LongSupplier;
-import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.model.error.ServiceException;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeoutException;
-import com.caravel.adrollup.model.topology.Topology;
 
 /** The metadata log on one central node; see the package's description. Thread-safe. */
 public final class MetadataLog {
@@ -36,7 +36,13 @@ public final class MetadataLog {
    * @param canVote whether this node is a voter, and has reached the others since it started
    * @param awaitedImports the nodes that have yet to import their documents, until enough have
    */
-  public record Status(long entryNumber, List<String> voters, boolean canVote, List<String> awaitedImports, int segmentCount, long sizeBytes) {}
+  public record Status(
+      long entryNumber,
+      List<String> voters,
+      boolean canVote,
+      List<String> awaitedImports,
+      int segmentCount,
+      long sizeBytes) {}
 
   private final NodeEnvironment environment;
   private final Runnable readGuard;
@@ -69,9 +75,12 @@ public final class MetadataLog {
 
   /** Starts the catch-up and the maintenance. */
   public void start() {
-    var importer = new DocumentImporter(environment, replica, segments.getFiles(), localDocuments, client, readGuard);
+    var importer =
+        new DocumentImporter(
+            environment, replica, segments.getFiles(), localDocuments, client, readGuard);
     var compactor = new Compactor(environment, replica, segments, client);
-    LongSupplier maintenanceIntervalMs = () -> hasJoined() ? MAINTENANCE_INTERVAL_MS : STARTUP_INTERVAL_MS;
+    LongSupplier maintenanceIntervalMs =
+        () -> hasJoined() ? MAINTENANCE_INTERVAL_MS : STARTUP_INTERVAL_MS;
     startTask(
         maintenanceIntervalMs,
         () -> {
@@ -83,7 +92,9 @@ public final class MetadataLog {
         () -> isCaughtUp() ? ANTI_ENTROPY_INTERVAL_MS : STARTUP_INTERVAL_MS,
         () -> isCaughtUp() ? cache.runAntiEntropy() : catchUp());
     startTask(maintenanceIntervalMs, voterMonitor::checkVoters);
-    startTask(maintenanceIntervalMs, () -> cache.hasPolledCluster() ? importer.importDocuments() : CompletableFuture.allOf());
+    startTask(
+        maintenanceIntervalMs,
+        () -> cache.hasPolledCluster() ? importer.importDocuments() : CompletableFuture.allOf());
     startTask(() -> MAINTENANCE_INTERVAL_MS, compactor::compactSegments);
     startTask(() -> SCRUB_INTERVAL_MS, cache::scrubNextSegment);
   }
@@ -103,7 +114,11 @@ public final class MetadataLog {
     Topology topology = environment.topology();
     return new Status(
         head.index() - LogHead.createInitial(topology).index(),
-        head.selectVoters(topology), acceptor.canVote(head.selectVoters(topology)), LogProtocol.listEstablishedNodes(topology).stream().filter(name -> !head.hasImported(name)).toList(),
+        head.selectVoters(topology),
+        acceptor.canVote(head.selectVoters(topology)),
+        LogProtocol.listEstablishedNodes(topology).stream()
+            .filter(name -> !head.hasImported(name))
+            .toList(),
         head.segments().size(),
         SegmentId.sumSizes(head.segments()));
   }
@@ -143,20 +158,28 @@ public final class MetadataLog {
                     view -> {
                       if (!view.head().migrated()) {
                         throw LogProtocol.createUnavailableError(
-                            "nodes=%s have yet to import their documents into the metadata log".formatted(getStatus().awaitedImports()));
+                            "nodes=%s have yet to import their documents into the metadata log"
+                                .formatted(getStatus().awaitedImports()));
                       }
                       return view;
                     }));
   }
 
   /** Returns false if the write conflicts; see {@link Change.Write}. */
-  CompletableFuture<Boolean> writeRevisions(long baseIndex, List<String> readSubjects, List<Revision> revisions) {
-    return runWithRetries(() -> client.prepareWrite(baseIndex, readSubjects, revisions).thenCompose(client::submitChange));
+  CompletableFuture<Boolean> writeRevisions(
+      long baseIndex, List<String> readSubjects, List<Revision> revisions) {
+    return runWithRetries(
+        () ->
+            client
+                .prepareWrite(baseIndex, readSubjects, revisions)
+                .thenCompose(client::submitChange));
   }
 
   /** Makes one attempt to commit revision, whatever the log has. */
   CompletableFuture<Boolean> offerRevision(Revision revision) {
-    return runOnLoop(() -> client.prepareWrite(0, List.of(), List.of(revision)).thenCompose(client::submitChange));
+    return runOnLoop(
+        () ->
+            client.prepareWrite(0, List.of(), List.of(revision)).thenCompose(client::submitChange));
   }
 
   /** See {@link CacheUpdater#refreshCache}. */
@@ -171,7 +194,10 @@ public final class MetadataLog {
           List<String> established = LogProtocol.listEstablishedNodes(environment.topology());
           return cache
               .distributeHead(LogProtocol.listCentralNodes(environment.topology()), 0)
-              .thenApply(holders -> established.stream().filter(holders::contains).count() > established.size() / 2);
+              .thenApply(
+                  holders ->
+                      established.stream().filter(holders::contains).count()
+                          > established.size() / 2);
         });
   }
 
@@ -207,17 +233,22 @@ public final class MetadataLog {
         .thenAccept(
             holders -> {
               if (holders.size() < LogHead.QUORUM_SIZE) {
-                throw LogProtocol.createUnavailableError("Of the future voters=%s, only %s have the metadata log".formatted(candidates, holders));
+                throw LogProtocol.createUnavailableError(
+                    "Of the future voters=%s, only %s have the metadata log"
+                        .formatted(candidates, holders));
               }
             });
   }
 
   private CompletableFuture<?> catchUp() {
-    return cache.refreshCache().thenRun(() -> joinDeadlineMs = environment.clock().getMonotonicMs() + MAX_JOIN_TIME_MS);
+    return cache
+        .refreshCache()
+        .thenRun(() -> joinDeadlineMs = environment.clock().getMonotonicMs() + MAX_JOIN_TIME_MS);
   }
 
   private boolean hasUnimportedDocuments() {
-    return !replica.getView().unimported().getSegments().isEmpty() || localDocuments.hasOtherName(environment.nodeName());
+    return !replica.getView().unimported().getSegments().isEmpty()
+        || localDocuments.hasOtherName(environment.nodeName());
   }
 
   private <T> CompletableFuture<T> runWithRetries(Callable<CompletableFuture<T>> operation) {
@@ -240,7 +271,9 @@ public final class MetadataLog {
                   } else if (cause != null) {
                     LOGGER.warn("A task of the metadata log failed, and will be repeated", cause);
                   }
-                  environment.loop().schedule(intervalMs.getAsLong(), () -> startTask(intervalMs, task));
+                  environment
+                      .loop()
+                      .schedule(intervalMs.getAsLong(), () -> startTask(intervalMs, task));
                 });
   }
 }

@@ -1,14 +1,14 @@
 package com.caravel.adrollup.metadata;
 
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
 import java.util.Map;
-import com.caravel.adrollup.transport.NodeEnvironment;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to choose the entry after base. It sends the accept request twice and counts only
@@ -68,11 +68,11 @@ final class PaxosRound {
   }
 
   /** Returns whether a voter has promised a higher ballot. */
-boolean isPreempted() {
- return mergedVote.promisedBallot().compareTo(ballot) > 0;
-}
+  boolean isPreempted() {
+    return mergedVote.promisedBallot().compareTo(ballot) > 0;
+  }
 
-/** Returns the round that the next attempt must exceed. */
+  /** Returns the round that the next attempt must exceed. */
   long getHighestRound() {
     return mergedVote.promisedBallot().round();
   }
@@ -89,7 +89,9 @@ boolean isPreempted() {
             states ->
                 states.values().stream().anyMatch(state -> state.newerHead() != null)
                     || states.entrySet().stream()
-                            .filter(entry -> findProblem(entry.getKey(), entry.getValue(), proposal) == null)
+                            .filter(
+                                entry ->
+                                    findProblem(entry.getKey(), entry.getValue(), proposal) == null)
                             .count()
                         >= LogHead.QUORUM_SIZE,
             LogProtocol.STRAGGLER_TIMEOUT_MS)
@@ -120,7 +122,8 @@ boolean isPreempted() {
   }
 
   /** Returns why the vote of voter does not count, or null. */
-  private @Nullable String findProblem(String voter, LogProtocol.NodeState state, @Nullable LogHead proposal) {
+  private @Nullable String findProblem(
+      String voter, LogProtocol.NodeState state, @Nullable LogHead proposal) {
     if (!state.canVote(voter, voters)) {
       return state.describeAwaitedPeers(voter, voters);
     } else if (incarnationsByNode.getOrDefault(voter, state.incarnation()) != state.incarnation()) {

@@ -1,12 +1,12 @@
 package com.caravel.adrollup.metadata;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Futures;
-import java.util.List;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Commits the changes that nodes submit to this one, several in each entry. Clients select the same
@@ -34,13 +34,15 @@ final class Proposer {
         .rpc()
         .register(
             LogProtocol.SUBMIT,
-            (caller, request) -> submitChange(caller.nodeName(), request.body().change()).thenApply(Message::of));
+            (caller, request) ->
+                submitChange(caller.nodeName(), request.body().change()).thenApply(Message::of));
   }
 
   private CompletableFuture<LogProtocol.Outcome> submitChange(String client, Change change) {
     LogHead head = replica.getHead();
     // This saves the copy of a segment. The other conflicts depend on the head being current.
-    if (change instanceof Change.Write && !new EntryBuilder(head, environment.topology()).applyChange(change)) {
+    if (change instanceof Change.Write
+        && !new EntryBuilder(head, environment.topology()).applyChange(change)) {
       return CompletableFuture.completedFuture(new LogProtocol.Outcome(false, head));
     }
     return segments
@@ -49,7 +51,8 @@ final class Proposer {
             _ -> {
               if (queue.size() >= MAX_QUEUED_CHANGES) {
                 throw LogProtocol.createUnavailableError(
-                    "node=%s has %d queued changes".formatted(environment.nodeName(), queue.size()));
+                    "node=%s has %d queued changes"
+                        .formatted(environment.nodeName(), queue.size()));
               }
               var pending = new PendingChange(change, new CompletableFuture<>());
               queue.add(pending);
@@ -81,25 +84,31 @@ final class Proposer {
   private CompletableFuture<Void> commitBatch(List<PendingChange> batch, int remainingRoundCount) {
     LogHead base = replica.getHead();
     EntryBuilder builder = new EntryBuilder(base, environment.topology());
-    List<Boolean> results = batch.stream().map(pending -> builder.applyChange(pending.change())).toList();
+    List<Boolean> results =
+        batch.stream().map(pending -> builder.applyChange(pending.change())).toList();
     LogHead candidate = builder.buildEntry();
     if (candidate == null) {
       completeBatch(batch, results, base);
       return CompletableFuture.allOf();
     } else if (remainingRoundCount == 0) {
-      throw LogProtocol.createUnavailableError("Other nodes are committing changes to the metadata log");
+      throw LogProtocol.createUnavailableError(
+          "Other nodes are committing changes to the metadata log");
     }
     PaxosRound round = new PaxosRound(environment, replica, base, ++highestRound);
     return round
         .chooseEntry(candidate)
-        .thenCompose(decision -> announceDecision(decision, base).thenApply(_ -> decision.head().equals(candidate)))
+        .thenCompose(
+            decision ->
+                announceDecision(decision, base).thenApply(_ -> decision.head().equals(candidate)))
         .exceptionallyCompose(
             failure -> {
               boolean isPreempted = round.isPreempted();
               highestRound = Math.max(highestRound, round.getHighestRound());
               // A random delay keeps two proposers from preempting each other in every round.
               return isPreempted
-                  ? LogProtocol.sleep(environment.loop(), environment.random().nextInt(MAX_BACKOFF_MS)).thenApply(_ -> false)
+                  ? LogProtocol.sleep(
+                          environment.loop(), environment.random().nextInt(MAX_BACKOFF_MS))
+                      .thenApply(_ -> false)
                   : CompletableFuture.failedFuture(failure);
             })
         .thenCompose(
@@ -134,10 +143,12 @@ final class Proposer {
   }
 
   private CompletableFuture<Empty> sendHead(String nodeName, LogHead head) {
-    return LogProtocol.callNode(environment, nodeName, LogProtocol.LEARN, head, LogProtocol.REQUEST_TIMEOUT_MS);
+    return LogProtocol.callNode(
+        environment, nodeName, LogProtocol.LEARN, head, LogProtocol.REQUEST_TIMEOUT_MS);
   }
 
-  private static void completeBatch(List<PendingChange> batch, List<Boolean> results, LogHead head) {
+  private static void completeBatch(
+      List<PendingChange> batch, List<Boolean> results, LogHead head) {
     for (int index = 0; index < batch.size(); index++) {
       batch.get(index).outcome().complete(new LogProtocol.Outcome(results.get(index), head));
     }

@@ -1,16 +1,16 @@
 package com.caravel.adrollup.metadata;
 
-import java.util.concurrent.CompletableFuture;
+import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.transport.EventLoop;
-import java.util.function.Function;
 import com.caravel.adrollup.transport.Futures;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import com.caravel.adrollup.model.error.ServiceException;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The answers of several nodes to one request. Event loop only. */
 final class QuorumCall<R> {

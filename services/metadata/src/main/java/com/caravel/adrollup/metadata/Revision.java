@@ -1,8 +1,8 @@
 package com.caravel.adrollup.metadata;
 
 import com.caravel.adrollup.model.error.ErrorCategory;
-import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.transport.Message;
 
 /** One revision of a document, with its content. */
 public final class Revision {

@@ -1,28 +1,27 @@
 package com.caravel.adrollup.metadata;
 
-import java.security.DigestInputStream;
-import java.io.UTFDataFormatException;
-
-import java.util.ArrayList;
+import com.caravel.adrollup.model.Checksums;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
+import com.caravel.adrollup.transport.CorruptFileException;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import com.caravel.adrollup.model.Checksums;
-import java.util.Collections;
-import com.caravel.adrollup.transport.CorruptFileException;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
-import java.util.HexFormat;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.UTFDataFormatException;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.security.MessageDigest;
-import java.io.SequenceInputStream;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import com.caravel.adrollup.model.error.UnsupportedFormatException;
+import java.util.stream.Stream;
 
 /**
  * The index of an immutable file of revisions. Its name is the digest in its {@link SegmentId}.
@@ -92,7 +91,6 @@ record Segment(SegmentId id, Map<String, List<Location>> locationsByKind) {
     MessageDigest digest = Checksums.createSha256();
     for (int remaining = location.length(); remaining > 0; remaining -= BUFFER_BYTES) {
       digest.update(input.readNBytes(Math.min(remaining, BUFFER_BYTES)));
-      
     }
     if (!HexFormat.of().formatHex(digest.digest()).equals(location.id().digest())) {
       throw new CorruptFileException(
@@ -123,7 +121,8 @@ record Segment(SegmentId id, Map<String, List<Location>> locationsByKind) {
     String actualDigest = HexFormat.of().formatHex(digest.digest());
     if (magic != MAGIC || !actualDigest.equals(expectedDigest)) {
       throw new CorruptFileException(
-          expectedDigest, "magic=%08x, and its header has digest=%s".formatted(magic, actualDigest));
+          expectedDigest,
+          "magic=%08x, and its header has digest=%s".formatted(magic, actualDigest));
     }
     UnsupportedFormatException.checkVersion(
         "Metadata segment " + expectedDigest, formatVersion, FORMAT_VERSION);

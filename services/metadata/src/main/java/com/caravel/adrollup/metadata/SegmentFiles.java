@@ -1,20 +1,20 @@
 package com.caravel.adrollup.metadata;
 
-import java.util.ArrayList;
-import java.io.ByteArrayInputStream;
-import java.nio.ByteBuffer;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.DiskFile;
 import com.caravel.adrollup.transport.DiskReserve;
+import com.caravel.adrollup.transport.UnreadableFileException;
+import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.nio.file.NoSuchFileException;
-import com.caravel.adrollup.transport.UnreadableFileException;
 
 /**
  * The files of the segments in {@code metadata/segments/}. Methods block. Thread-safe, but calls
@@ -110,9 +110,10 @@ record SegmentFiles(Disk disk) {
   /** Opens a verified content. The stream stays readable if the segment is deleted. */
   InputStream openContent(Segment.Location location) throws IOException {
     if (location.length() <= BLOCK_BYTES) {
- return new ByteArrayInputStream(readContent(location));
-}
-String path = getPath(location.segment()); try (InputStream input = openRange(path, location.offset(), location.length())) {
+      return new ByteArrayInputStream(readContent(location));
+    }
+    String path = getPath(location.segment());
+    try (InputStream input = openRange(path, location.offset(), location.length())) {
       Segment.verifyContent(location, input);
     }
     return openRange(path, location.offset(), location.length());

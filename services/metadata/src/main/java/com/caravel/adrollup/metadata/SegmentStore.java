@@ -1,32 +1,32 @@
 package com.caravel.adrollup.metadata;
 
-import java.util.ArrayDeque;
-import java.io.ByteArrayInputStream;
-import java.nio.ByteBuffer;
-import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
+import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.transport.CorruptFileException;
-import java.util.Deque;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Futures;
-import java.util.HashMap;
-import java.io.IOException;
-import java.io.InputStream;
 import com.caravel.adrollup.transport.Lane;
-import java.util.LinkedHashMap;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
-import java.util.Objects;
 import com.caravel.adrollup.transport.SerialExecutor;
-import com.caravel.adrollup.model.error.ServiceException;
-import java.util.Set;
-import java.util.function.Supplier;
 import com.caravel.adrollup.transport.WorkerPool;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Tracks this node's intact segments, copies missing ones and deletes unused ones. Loop only. */
 final class SegmentStore {
@@ -49,7 +49,11 @@ final class SegmentStore {
     files = new SegmentFiles(environment.disk());
     files.loadSegments().forEach(this::addSegment);
     environment.rpc().register(LogProtocol.READ_BLOCK, (_, request) -> readBlock(request.body()));
-    environment.rpc().register(LogProtocol.VERIFY_SEGMENT, (_, request) -> verifySegment(request.body()).thenApply(_ -> Empty.MESSAGE));
+    environment
+        .rpc()
+        .register(
+            LogProtocol.VERIFY_SEGMENT,
+            (_, request) -> verifySegment(request.body()).thenApply(_ -> Empty.MESSAGE));
   }
 
   /** Thread-safe. */
@@ -75,7 +79,9 @@ final class SegmentStore {
             encoded ->
                 ensureSegment(
                         encoded.id(),
-                        () -> offloadTask(() -> files.writeSegment(encoded.id(), encoded.openStream())))
+                        () ->
+                            offloadTask(
+                                () -> files.writeSegment(encoded.id(), encoded.openStream())))
                     .thenApply(_ -> encoded.id()));
   }
 
@@ -93,7 +99,7 @@ final class SegmentStore {
   /** Reads a whole segment, and treats it as missing from then on if it is corrupt. */
   CompletableFuture<?> verifySegment(SegmentId id) {
     CompletableFuture<?> running = operationsById.get(id);
-        if (running != null || !segmentsById.containsKey(id)) {
+    if (running != null || !segmentsById.containsKey(id)) {
       return running == null ? CompletableFuture.allOf() : running;
     }
     return startOperation(
@@ -106,7 +112,10 @@ final class SegmentStore {
             .exceptionally(
                 failure -> {
                   if (SegmentFiles.isCorruption(Futures.unwrap(failure))) {
-                    LOGGER.error("Metadata segment={} will be copied from a peer: {}", id.digest(), Futures.unwrap(failure).toString());
+                    LOGGER.error(
+                        "Metadata segment={} will be copied from a peer: {}",
+                        id.digest(),
+                        Futures.unwrap(failure).toString());
                     segmentsById.remove(id);
                     lastUseTimesMs.remove(id);
                   }
@@ -156,7 +165,10 @@ final class SegmentStore {
       operation =
           startOperation(
               id,
-              writer.get().exceptionallyCompose(failure -> abortWrite(id, failure)).thenAccept(this::addSegment));
+              writer
+                  .get()
+                  .exceptionallyCompose(failure -> abortWrite(id, failure))
+                  .thenAccept(this::addSegment));
     }
     return operation.thenRun(
         () -> {
@@ -187,14 +199,21 @@ final class SegmentStore {
       SegmentId id, Deque<String> peers, int remainingAttemptCount) {
     if (remainingAttemptCount == 0) {
       return CompletableFuture.failedFuture(
-          LogProtocol.createUnavailableError("No node has supplied metadata segment=" + id.digest()));
+          LogProtocol.createUnavailableError(
+              "No node has supplied metadata segment=" + id.digest()));
     }
     String peer = peers.getFirst();
     return copyBlocks(id, peer, 0)
         .exceptionallyCompose(
             failure -> {
               if (Futures.unwrap(failure) instanceof CorruptFileException) {
-                var _ = LogProtocol.callNode(environment, peer, LogProtocol.VERIFY_SEGMENT, id, LogProtocol.BLOCK_TIMEOUT_MS);
+                var _ =
+                    LogProtocol.callNode(
+                        environment,
+                        peer,
+                        LogProtocol.VERIFY_SEGMENT,
+                        id,
+                        LogProtocol.BLOCK_TIMEOUT_MS);
               }
               LOGGER.debug("Cannot copy segment={} from node={}", id.digest(), peer, failure);
               peers.addLast(peers.removeFirst());

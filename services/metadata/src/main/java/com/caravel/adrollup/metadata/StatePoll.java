@@ -1,14 +1,14 @@
 package com.caravel.adrollup.metadata;
 
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
 import java.util.Map;
-import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.Objects;
-import java.util.function.Predicate;
-import com.caravel.adrollup.model.error.ServiceException;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * The states of some nodes, each of which was read after the poll began.
@@ -16,7 +16,8 @@ import java.util.TreeMap;
  * @param knownHead this node's head at that time
  * @param problems why each of the other polled nodes has no state
  */
-record StatePoll(LogHead knownHead, Map<String, LogProtocol.NodeState> states, Map<String, String> problems) {
+record StatePoll(
+    LogHead knownHead, Map<String, LogProtocol.NodeState> states, Map<String, String> problems) {
   /** Polls nodeNames; see {@link QuorumCall#callNodes}. Event loop only. */
   static CompletableFuture<StatePoll> pollNodes(
       NodeEnvironment environment,
@@ -28,7 +29,13 @@ record StatePoll(LogHead knownHead, Map<String, LogProtocol.NodeState> states, M
     return QuorumCall.callNodes(
             environment.loop(),
             nodeNames,
-            nodeName -> LogProtocol.callNode(environment, nodeName, LogProtocol.GET_STATE, request, LogProtocol.REQUEST_TIMEOUT_MS),
+            nodeName ->
+                LogProtocol.callNode(
+                    environment,
+                    nodeName,
+                    LogProtocol.GET_STATE,
+                    request,
+                    LogProtocol.REQUEST_TIMEOUT_MS),
             states -> isSufficient.test(new StatePoll(knownHead, states, Map.of())),
             stragglerTimeoutMs)
         .thenApply(call -> new StatePoll(knownHead, call.getResponses(), call.getProblems()));
@@ -63,7 +70,9 @@ record StatePoll(LogHead knownHead, Map<String, LogProtocol.NodeState> states, M
 
   /** Returns the highest index of an entry that a polled node has accepted, or 0. */
   long getAcceptedIndex() {
-    return states.values().stream().mapToLong(state -> state.vote().acceptedBallot().index()).reduce(0, Math::max);
+    return states.values().stream()
+        .mapToLong(state -> state.vote().acceptedBallot().index())
+        .reduce(0, Math::max);
   }
 
   ServiceException createNoQuorumError(List<String> voters) {

@@ -1,12 +1,12 @@
 package com.caravel.adrollup.metadata;
 
-import java.util.concurrent.CompletableFuture;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import com.caravel.adrollup.transport.NodeEnvironment;
 
 /**
  * Keeps the voters equal to the reachable replicas of the first active shard. Event loop only.
@@ -46,10 +46,14 @@ final class VoterMonitor {
       return CompletableFuture.allOf();
     }
     return StatePoll.pollNodes(environment, replica.getHead(), candidates, _ -> false, 0)
-        .thenCompose(poll -> poll.learnNewestHead(replica, environment.nodeName()).thenCompose(view -> updateVoters(candidates, poll, view.head())));
+        .thenCompose(
+            poll ->
+                poll.learnNewestHead(replica, environment.nodeName())
+                    .thenCompose(view -> updateVoters(candidates, poll, view.head())));
   }
 
-  private CompletableFuture<Boolean> updateVoters(List<String> candidates, StatePoll poll, LogHead head) {
+  private CompletableFuture<Boolean> updateVoters(
+      List<String> candidates, StatePoll poll, LogHead head) {
     long nowMs = environment.clock().getMonotonicMs();
     failureStartTimesMs.keySet().retainAll(poll.problems().keySet());
     poll.problems().keySet().forEach(name -> failureStartTimesMs.putIfAbsent(name, nowMs));
@@ -59,12 +63,14 @@ final class VoterMonitor {
     boolean isCandidate = candidates.contains(environment.nodeName());
     joined |=
         !reachable.equals(candidates)
-            || (head.hasImported(environment.nodeName()) && (!isCandidate || (canAllVote && hasExpectedVoters)));
+            || (head.hasImported(environment.nodeName())
+                && (!isCandidate || (canAllVote && hasExpectedVoters)));
     if (!isCandidate
         || hasExpectedVoters
         || !canAllVote
         || reachable.size() < LogHead.QUORUM_SIZE
-        || failureStartTimesMs.values().stream().anyMatch(startMs -> nowMs - startMs < SUSPENSION_DELAY_MS)) {
+        || failureStartTimesMs.values().stream()
+            .anyMatch(startMs -> nowMs - startMs < SUSPENSION_DELAY_MS)) {
       return CompletableFuture.completedFuture(false);
     }
     return client

@@ -1,16 +1,17 @@
 package com.caravel.adrollup.metadata;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.model.topology.TopologyBuilder;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.io.IOException;
-import com.caravel.adrollup.model.settings.LineageSettings;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
-import com.caravel.adrollup.model.topology.Topology;
-import com.caravel.adrollup.model.topology.TopologyBuilder;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The migration of documents that an earlier release confirmed once any two nodes had them. */
 class DocumentImportTest {
@@ -26,7 +27,10 @@ class DocumentImportTest {
         Collections.shuffle(nodeNames, random);
         for (int index = 0; index < 5; index++) {
           int version = index < 2 ? 2 : 1;
-          storeFile(cluster, nodeNames.get(index), LogCluster.createRevision(KIND, "n" + number, version, "v" + version));
+          storeFile(
+              cluster,
+              nodeNames.get(index),
+              LogCluster.createRevision(KIND, "n" + number, version, "v" + version));
         }
       }
       nodeNames.remove("central-" + random.nextInt(4, 10));
@@ -46,7 +50,10 @@ class DocumentImportTest {
       views.add(cluster.readCommitted("central-1"));
 
       for (LogReplica.View view : views) {
-        assertThat(view.documents().listIds(KIND)).as("seed=%d", seed).hasSize(20).allMatch(id -> id.version() == 2);
+        assertThat(view.documents().listIds(KIND))
+            .as("seed=%d", seed)
+            .hasSize(20)
+            .allMatch(id -> id.version() == 2);
       }
       assertThat(nodeNames).allMatch(name -> cluster.getLog(name).getLocalDocuments().isEmpty());
     }
@@ -59,15 +66,20 @@ class DocumentImportTest {
     cluster.simulation.runFor(5_000);
     Topology successor = cluster.getTopology().withSettings(cluster.getTopology().settings());
 
-    assertThat(cluster.simulation.await(cluster.getLog("central-4").publishTopology(successor))).isTrue();
-    assertThatThrownBy(() -> cluster.readCommitted("central-4")).hasMessageContaining("[central-5, central-6] have yet to import");
+    assertThat(cluster.simulation.await(cluster.getLog("central-4").publishTopology(successor)))
+        .isTrue();
+    assertThatThrownBy(() -> cluster.readCommitted("central-4"))
+        .hasMessageContaining("[central-5, central-6] have yet to import");
   }
 
   @Test
   void lateNodeReplacesNoDocumentAndDisplacesItsLedgerEntries() throws IOException {
     LogCluster cluster = new LogCluster(1, 2);
     storeFile(cluster, "central-6", LogCluster.createRevision(KIND, "7", 9, "unconfirmed"));
-    storeFile(cluster, "central-6", LogCluster.createRevision(Ledger.DOCUMENT_KIND, "0000000001", 9, "late"));
+    storeFile(
+        cluster,
+        "central-6",
+        LogCluster.createRevision(Ledger.DOCUMENT_KIND, "0000000001", 9, "late"));
     cluster.listNodes().subList(0, 5).forEach(cluster::startNode);
     cluster.simulation.runFor(5_000);
     cluster.writeRevisions(
@@ -89,9 +101,11 @@ class DocumentImportTest {
     cluster.startAllNodes();
     cluster.writeRevisions("central-4", LogCluster.createRevision(KIND, "7", 1, "a"));
     cluster.simulation.runFor(1_000);
-    TopologyBuilder builder = new TopologyBuilder(cluster.getTopology()).setVersion(LineageSettings.VERSIONS_PER_LINEAGE);
+    TopologyBuilder builder =
+        new TopologyBuilder(cluster.getTopology()).setVersion(LineageSettings.VERSIONS_PER_LINEAGE);
     List<String> lostNodes = LogHead.listCandidates(cluster.getTopology());
-    lostNodes.forEach(name -> builder.putNode(cluster.getTopology().getNode(name).withGeneration(2)));
+    lostNodes.forEach(
+        name -> builder.putNode(cluster.getTopology().getNode(name).withGeneration(2)));
 
     for (String nodeName : lostNodes) {
       cluster.simulation.getMachine(nodeName).kill();
@@ -113,7 +127,9 @@ class DocumentImportTest {
     assertThat(cluster.getLog("central-2").isCaughtUp()).isFalse();
   }
 
-  private static void storeFile(LogCluster cluster, String nodeName, Revision revision) throws IOException {
-    new LocalDocuments(cluster.simulation.getMachine(nodeName).getDisk()).writeContent(revision.getId(), revision.getContent());
+  private static void storeFile(LogCluster cluster, String nodeName, Revision revision)
+      throws IOException {
+    new LocalDocuments(cluster.simulation.getMachine(nodeName).getDisk())
+        .writeContent(revision.getId(), revision.getContent());
   }
 }

@@ -1,33 +1,36 @@
 package com.caravel.adrollup.metadata;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.simulation.SimulatedMachine;
+import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.Objects;
-import com.caravel.adrollup.model.settings.Settings;
-import com.caravel.adrollup.simulation.SimulatedMachine;
-import com.caravel.adrollup.simulation.Simulation;
-import java.nio.charset.StandardCharsets;
-import com.caravel.adrollup.model.topology.Topology;
 import java.util.TreeMap;
-import java.io.UncheckedIOException;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The metadata logs of a simulated cluster's central nodes. */
 final class LogCluster {
-  record Process(NodeEnvironment environment, MetadataLog log) {}
+  record NodeProcess(NodeEnvironment environment, MetadataLog log) {}
 
   final Simulation simulation;
-  private final Map<String, Process> processesByNode = new TreeMap<>();
+  private final Map<String, NodeProcess> processesByNode = new TreeMap<>();
   private final Map<Long, LogHead> headsByIndex = new HashMap<>();
   private final Map<Long, Topology> topologiesByVersion = new TreeMap<>();
 
   LogCluster(long seed, int shardCount) {
-    simulation = new Simulation(seed, Simulation.createTopology(List.of("east"), shardCount, Settings.DEFAULTS));
+    simulation =
+        new Simulation(
+            seed, Simulation.createTopology(List.of("east"), shardCount, Settings.DEFAULTS));
     topologiesByVersion.put(1L, simulation.getTopology());
   }
 
@@ -37,7 +40,8 @@ final class LogCluster {
 
   /** Returns the newest topology that any node has installed. */
   Topology getTopology() {
-    return Objects.requireNonNull(topologiesByVersion.get(Collections.max(topologiesByVersion.keySet())));
+    return Objects.requireNonNull(
+        topologiesByVersion.get(Collections.max(topologiesByVersion.keySet())));
   }
 
   List<String> listNodes() {
@@ -48,7 +52,11 @@ final class LogCluster {
   void startAllNodes() {
     listNodes().stream().filter(name -> !isRunning(name)).forEach(this::startNode);
     simulation.runUntil(
-        () -> listNodes().stream().map(this::getLog).allMatch(log -> log.isCaughtUp() && log.hasJoined()), 60_000);
+        () ->
+            listNodes().stream()
+                .map(this::getLog)
+                .allMatch(log -> log.isCaughtUp() && log.hasJoined()),
+        60_000);
   }
 
   /** Starts or restarts a node. It checks that all nodes have the same heads and topologies. */
@@ -59,11 +67,12 @@ final class LogCluster {
       NodeEnvironment environment = machine.start();
       MetadataLog log = new MetadataLog(environment, () -> {});
       log.start();
-      processesByNode.put(nodeName, new Process(environment, log));
+      processesByNode.put(nodeName, new NodeProcess(environment, log));
       machine.setTaskListener(
           () -> {
             checkUnique(headsByIndex, log.getView().head().index(), log.getView().head());
-            checkUnique(topologiesByVersion, environment.topology().version(), environment.topology());
+            checkUnique(
+                topologiesByVersion, environment.topology().version(), environment.topology());
           });
     } catch (IOException | UncheckedIOException _) {
       machine.kill();
@@ -87,7 +96,8 @@ final class LogCluster {
   }
 
   void writeRevisions(String nodeName, Revision... revisions) {
-    assertThat(simulation.await(getLog(nodeName).writeRevisions(0, List.of(), List.of(revisions)))).isTrue();
+    assertThat(simulation.await(getLog(nodeName).writeRevisions(0, List.of(), List.of(revisions))))
+        .isTrue();
   }
 
   /** Returns the committed contents of kind, in the order of their keys. */

@@ -1,15 +1,15 @@
 package com.caravel.adrollup.metadata;
 
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.util.random.RandomGenerator;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.simulation.SimulatedMachine;
 import com.caravel.adrollup.simulation.Simulation;
-import com.caravel.adrollup.model.topology.Topology;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 
 /** Injects the tolerated faults into a {@link LogCluster}: any, but one damaged disk per shard. */
 final class LogFaults {
@@ -23,7 +23,7 @@ final class LogFaults {
   private final Map<String, Object> damageTokensByNode = new TreeMap<>();
 
   private final Map<String, Long> replacementVersionsByNode = new HashMap<>();
-private int damageCount;
+  private int damageCount;
 
   LogFaults(LogCluster cluster, int maxDurationMs) {
     this.cluster = cluster;
@@ -38,7 +38,10 @@ private int damageCount;
 
   void injectFault() throws IOException {
     List.copyOf(damageTokensByNode.keySet()).forEach(this::checkRecovery);
-    List<String> nodeNames = random.nextInt(4) == 0 ? cluster.listNodes() : LogHead.listCandidates(cluster.getTopology());
+    List<String> nodeNames =
+        random.nextInt(4) == 0
+            ? cluster.listNodes()
+            : LogHead.listCandidates(cluster.getTopology());
     String nodeName = selectRandom(nodeNames);
     SimulatedMachine machine = simulation.getMachine(nodeName);
     switch (random.nextInt(9)) {
@@ -46,11 +49,16 @@ private int damageCount;
         machine.cutPower();
         scheduleStart(nodeName);
       }
-      case 1 -> machine.getDisk().scheduleCrash(1 + random.nextInt(20), () -> {
-        machine.kill();
-        simulation.getScheduler().schedule(0, machine::cutPower);
-        scheduleStart(nodeName);
-      });
+      case 1 ->
+          machine
+              .getDisk()
+              .scheduleCrash(
+                  1 + random.nextInt(20),
+                  () -> {
+                    machine.kill();
+                    simulation.getScheduler().schedule(0, machine::cutPower);
+                    scheduleStart(nodeName);
+                  });
       case 2 -> {
         machine.setPaused(true);
         scheduleAction(() -> machine.setPaused(false));
@@ -63,7 +71,8 @@ private int damageCount;
       case 5 -> {
         List<String> others = cluster.listNodes();
         simulation.getNetwork().setPartitioned(List.of(nodeName), others, true);
-        scheduleAction(() -> simulation.getNetwork().setPartitioned(List.of(nodeName), others, false));
+        scheduleAction(
+            () -> simulation.getNetwork().setPartitioned(List.of(nodeName), others, false));
       }
       case 6 -> oldDisksByNode.put(nodeName, machine.getDisk().copy());
       default -> damageDisk(machine);
@@ -71,8 +80,8 @@ private int damageCount;
   }
 
   /**
-   * Returns whether the successor of topologyVersion may replace nodeName. If so, the node counts as
-   * damaged at least until that version is decided.
+   * Returns whether the successor of topologyVersion may replace nodeName. If so, the node counts
+   * as damaged at least until that version is decided.
    */
   boolean reserveReplacement(String nodeName, long topologyVersion) {
     if (topologyVersion < cluster.getTopology().version() || !tryMarkDamaged(nodeName)) {
@@ -93,14 +102,14 @@ private int damageCount;
 
   /** Returns false if another disk of the shard of nodeName is damaged. */
   private boolean tryMarkDamaged(String nodeName) {
-    if (cluster.getTopology().getShardOfNode(nodeName).getPeers(nodeName).stream().anyMatch(damageTokensByNode::containsKey)) {
+    if (cluster.getTopology().getShardOfNode(nodeName).getPeers(nodeName).stream()
+        .anyMatch(damageTokensByNode::containsKey)) {
       return false;
     }
     damageTokensByNode.put(nodeName, new Object());
     damageCount++;
     return true;
   }
-
 
   /** Ends all faults. */
   void healFaults() {
@@ -124,23 +133,33 @@ private int damageCount;
     int kind = random.nextInt(4);
     if (kind == 0 && !paths.isEmpty()) {
       SimulatedDisk disk = machine.getDisk().copy();
- disk.loseFile(selectRandom(paths));
- machine.replaceDisk(disk);
+      disk.loseFile(selectRandom(paths));
+      machine.replaceDisk(disk);
     } else {
-      machine.replaceDisk(kind == 1 && oldDisk != null ? oldDisk.copy() : new SimulatedDisk(random.nextLong()));
+      machine.replaceDisk(
+          kind == 1 && oldDisk != null ? oldDisk.copy() : new SimulatedDisk(random.nextLong()));
     }
     scheduleStart(nodeName);
   }
 
   private void checkRecovery(String nodeName) {
     Topology topology = cluster.getTopology();
-    if (topology.findNode(nodeName) == null || !cluster.isRunning(nodeName) || topology.version() < replacementVersionsByNode.getOrDefault(nodeName, 0L)) { return; }
+    if (topology.findNode(nodeName) == null
+        || !cluster.isRunning(nodeName)
+        || topology.version() < replacementVersionsByNode.getOrDefault(nodeName, 0L)) {
+      return;
+    }
     Object token = damageTokensByNode.get(nodeName);
     MetadataLog log = cluster.getLog(nodeName);
     List<String> replicas = topology.getShardOfNode(nodeName).replicas();
     boolean isVoter = log.getView().head().listVotersAndCandidates(topology).contains(nodeName);
     var _ =
-        LogProtocol.callNode(cluster.getEnvironment(nodeName), nodeName, LogProtocol.GET_STATE, new LogProtocol.StateRequest(0, false), 1_000)
+        LogProtocol.callNode(
+                cluster.getEnvironment(nodeName),
+                nodeName,
+                LogProtocol.GET_STATE,
+                new LogProtocol.StateRequest(0, false),
+                1_000)
             .thenAccept(
                 state -> {
                   if (log.isCaughtUp() && (!isVoter || state.canVote(nodeName, replicas))) {
@@ -160,7 +179,9 @@ private int damageCount;
 
   /** Most faults are shorter than a vote, and some outlast a suspension. */
   private void scheduleAction(Runnable action) {
-    simulation.getScheduler().schedule(1 + random.nextInt(random.nextInt(12) == 0 ? maxDurationMs : 60), action);
+    simulation
+        .getScheduler()
+        .schedule(1 + random.nextInt(random.nextInt(12) == 0 ? maxDurationMs : 60), action);
   }
 
   private <T> T selectRandom(List<T> values) {

@@ -1,23 +1,24 @@
 package com.caravel.adrollup.metadata;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.caravel.adrollup.model.topology.HashRange;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.ShardState;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.model.topology.TopologyBuilder;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.model.topology.NodeRole;
-import com.caravel.adrollup.model.topology.NodeSpec;
-import java.util.random.RandomGenerator;
-import com.caravel.adrollup.model.topology.Shard;
-import com.caravel.adrollup.model.topology.ShardState;
-import org.junit.jupiter.api.Test;
-import com.caravel.adrollup.model.topology.Topology;
-import com.caravel.adrollup.model.topology.TopologyBuilder;
 import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /**
  * Competing clients append to a ledger under faults and topology changes. Every read must return a
@@ -29,7 +30,7 @@ class LogModelTest {
   private static final String KIND = Ledger.DOCUMENT_KIND;
 
   private final List<DocumentId> expectedEntries = new ArrayList<>();
-  
+
   private final Map<String, Long> confirmedVersionsByName = new TreeMap<>();
   private final List<Throwable> violations = new ArrayList<>();
 
@@ -38,7 +39,7 @@ class LogModelTest {
 
   private final Map<String, Integer> generationsByNode = new TreeMap<>();
 
-private LogCluster cluster;
+  private LogCluster cluster;
   private LogFaults faults;
   private RandomGenerator random;
 
@@ -53,20 +54,26 @@ private LogCluster cluster;
       damageCount += faults.getDamageCount();
       splitCount += cluster.getTopology().findShard(0) == null ? 1 : 0;
     }
-    System.out.printf("entries=%d damaged_disks=%d splits=%d%n", entryCount, damageCount, splitCount);
+    System.out.printf(
+        "entries=%d damaged_disks=%d splits=%d%n", entryCount, damageCount, splitCount);
     assertThat(entryCount).isGreaterThan(15 * SEED_COUNT);
     assertThat(damageCount).isGreaterThan(5 * SEED_COUNT);
     assertThat(splitCount).isGreaterThan(SEED_COUNT / 8);
   }
 
   private void runSeed(int seed) throws IOException {
-    expectedEntries.clear(); confirmedVersionsByName.clear(); fencesByEntryCount.clear(); generationsByNode.clear();
+    expectedEntries.clear();
+    confirmedVersionsByName.clear();
+    fencesByEntryCount.clear();
+    generationsByNode.clear();
     cluster = new LogCluster(seed, 1 + seed % 3 / 2);
     faults = new LogFaults(cluster, seed % 4 == 0 ? 40_000 : 1_000);
     random = cluster.simulation.getRandom();
     cluster.startAllNodes();
     cluster.simulation.getNetwork().setFaultProbability(seed % 5 == 0 ? 0.005 : 0);
-    for (int step = 0; step < STEP_COUNT; step++) { provisionMachines(); List<String> nodeNames = cluster.listNodes();
+    for (int step = 0; step < STEP_COUNT; step++) {
+      provisionMachines();
+      List<String> nodeNames = cluster.listNodes();
       String nodeName = nodeNames.get(random.nextInt(nodeNames.size()));
       int action = random.nextInt(100);
       if (action < 15) {
@@ -84,12 +91,17 @@ private LogCluster cluster;
       assertThat(violations).as("seed=%d", seed).isEmpty();
     }
     faults.healFaults();
- for (int second = 0; second < 40; second++) { provisionMachines(); cluster.simulation.runFor(1_000); }
+    for (int second = 0; second < 40; second++) {
+      provisionMachines();
+      cluster.simulation.runFor(1_000);
+    }
     for (String nodeName : cluster.listNodes()) {
       LogReplica.View view = cluster.readCommitted(nodeName);
       checkRead(view, expectedEntries.size(), confirmedVersionsByName);
       assertThat(cluster.readContents(nodeName, KIND)).hasSameSizeAs(expectedEntries);
-      assertThat(view.head().voters()).as("seed=%d", seed).isEqualTo(LogHead.listCandidates(cluster.getTopology()));
+      assertThat(view.head().voters())
+          .as("seed=%d", seed)
+          .isEqualTo(LogHead.listCandidates(cluster.getTopology()));
       assertThat(view.head().segments()).hasSizeLessThan(24);
     }
     assertThat(violations).as("seed=%d", seed).isEmpty();
@@ -100,7 +112,9 @@ private LogCluster cluster;
     Topology topology = cluster.getTopology();
     for (NodeSpec node : topology.getCentralNodes()) {
       Integer previous = generationsByNode.put(node.name(), node.generation());
-      if (previous == null ? cluster.simulation.getTopology().findNode(node.name()) == null : previous != node.generation()) {
+      if (previous == null
+          ? cluster.simulation.getTopology().findNode(node.name()) == null
+          : previous != node.generation()) {
         if (previous != null) {
           faults.replaceMachine(node.name());
         }
@@ -108,7 +122,9 @@ private LogCluster cluster;
         cluster.startNode(node.name());
       }
     }
-    generationsByNode.keySet().stream().filter(name -> topology.findNode(name) == null).forEach(name -> cluster.simulation.getMachine(name).kill());
+    generationsByNode.keySet().stream()
+        .filter(name -> topology.findNode(name) == null)
+        .forEach(name -> cluster.simulation.getMachine(name).kill());
   }
 
   private void readAndAppend(String nodeName, int step, boolean appends) {
@@ -125,7 +141,14 @@ private LogCluster cluster;
                   int entryCount = view.documents().listIds(KIND).size();
                   fencesByEntryCount.merge(entryCount, startVersion, Math::max);
                   if (appends) {
-                    appendEntry(log, view, LogCluster.createRevision(KIND, "%05d".formatted(entryCount), environment.topology().version(), "step " + step));
+                    appendEntry(
+                        log,
+                        view,
+                        LogCluster.createRevision(
+                            KIND,
+                            "%05d".formatted(entryCount),
+                            environment.topology().version(),
+                            "step " + step));
                   }
                 });
   }
@@ -146,17 +169,21 @@ private LogCluster cluster;
   /** Some contents take several blocks, and all become garbage for the compactor. */
   private void overwriteDocument(String nodeName, int step) {
     String name = Integer.toString(random.nextInt(4));
-    String content = "x".repeat(random.nextInt(150) == 0 ? 3 * SegmentFiles.BLOCK_BYTES : random.nextInt(500));
+    String content =
+        "x".repeat(random.nextInt(150) == 0 ? 3 * SegmentFiles.BLOCK_BYTES : random.nextInt(500));
     var _ =
         cluster
             .getLog(nodeName)
-            .writeRevisions(0, List.of(), List.of(LogCluster.createRevision("catalog", name, step, content)))
+            .writeRevisions(
+                0, List.of(), List.of(LogCluster.createRevision("catalog", name, step, content)))
             .thenRun(() -> confirmedVersionsByName.merge(name, (long) step, Math::max));
   }
 
   private void changeTopology(String nodeName, int step, boolean splits) {
     Topology current = cluster.getEnvironment(nodeName).topology();
-    TopologyBuilder builder = new TopologyBuilder(current).setSettings(current.settings().with("marker", Integer.toString(step)));
+    TopologyBuilder builder =
+        new TopologyBuilder(current)
+            .setSettings(current.settings().with("marker", Integer.toString(step)));
     Shard parent = current.findShard(0);
     if (splits && parent != null && step > STEP_COUNT / 4) {
       advanceSplit(current, parent, builder);
@@ -164,7 +191,8 @@ private LogCluster cluster;
       List<String> candidates = LogHead.listCandidates(current);
       NodeSpec node = current.getNode(candidates.get(random.nextInt(candidates.size())));
       if (faults.reserveReplacement(node.name(), current.version())) {
- builder.putNode(node.withGeneration(current.getNextGeneration())); }
+        builder.putNode(node.withGeneration(current.getNextGeneration()));
+      }
     }
     var _ = cluster.getLog(nodeName).publishTopology(builder.build());
   }
@@ -174,8 +202,12 @@ private LogCluster cluster;
     if (children.isEmpty()) {
       for (HashRange range : parent.range().split(2)) {
         int id = range.start() == 0 ? 1 : 2;
-        List<String> names = IntStream.rangeClosed(1, 3).mapToObj(number -> "central-" + (3 * id + number)).toList();
-        names.forEach(name -> builder.putNode(new NodeSpec(name, NodeRole.CENTRAL, 1, name + ":1", "http://" + name)));
+        List<String> names =
+            IntStream.rangeClosed(1, 3).mapToObj(number -> "central-" + (3 * id + number)).toList();
+        names.forEach(
+            name ->
+                builder.putNode(
+                    new NodeSpec(name, NodeRole.CENTRAL, 1, name + ":1", "http://" + name)));
         builder.putShard(new Shard(id, range, names, ShardState.JOINING));
       }
     } else if (parent.state() == ShardState.ACTIVE) {
@@ -186,14 +218,19 @@ private LogCluster cluster;
     }
   }
 
-  private void checkRead(LogReplica.View view, int minEntryCount, Map<String, Long> minVersionsByName) {
+  private void checkRead(
+      LogReplica.View view, int minEntryCount, Map<String, Long> minVersionsByName) {
     List<DocumentId> entries = view.documents().listIds(KIND);
     checkPrefix(entries);
-    checkCondition(entries.size() >= minEntryCount, "A read has %d entries, expected %d".formatted(entries.size(), minEntryCount));
+    checkCondition(
+        entries.size() >= minEntryCount,
+        "A read has %d entries, expected %d".formatted(entries.size(), minEntryCount));
     minVersionsByName.forEach(
         (name, version) -> {
           DocumentId id = view.documents().findRevision("catalog", name);
-          checkCondition(id != null && id.version() >= version, "A read has %s, expected version=%d".formatted(id, version));
+          checkCondition(
+              id != null && id.version() >= version,
+              "A read has %s, expected version=%d".formatted(id, version));
         });
   }
 
@@ -202,10 +239,15 @@ private LogCluster cluster;
       DocumentId entry = entries.get(index);
       if (index == expectedEntries.size()) {
         expectedEntries.add(entry);
-        long fence = fencesByEntryCount.headMap(index, true).values().stream().reduce(0L, Math::max);
-        checkCondition(entry.version() >= fence, "%s follows a read under topology version=%d".formatted(entry, fence));
+        long fence =
+            fencesByEntryCount.headMap(index, true).values().stream().reduce(0L, Math::max);
+        checkCondition(
+            entry.version() >= fence,
+            "%s follows a read under topology version=%d".formatted(entry, fence));
       }
-      checkCondition(entry.equals(expectedEntries.get(index)), "%s replaces %s".formatted(entry, expectedEntries.get(index)));
+      checkCondition(
+          entry.equals(expectedEntries.get(index)),
+          "%s replaces %s".formatted(entry, expectedEntries.get(index)));
     }
   }
 

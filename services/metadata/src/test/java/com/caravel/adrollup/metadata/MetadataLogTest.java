@@ -1,18 +1,19 @@
 package com.caravel.adrollup.metadata;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.transport.DiskReserve;
 import java.io.IOException;
-import java.util.stream.IntStream;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Set;
-import com.caravel.adrollup.simulation.SimulatedDisk;
-import org.junit.jupiter.api.Test;
-import com.caravel.adrollup.model.topology.Topology;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class MetadataLogTest {
   private static final String KIND = "statement";
@@ -51,7 +52,8 @@ class MetadataLogTest {
     cluster.startNode("central-3");
     cluster.simulation.runFor(2 * VoterMonitor.SUSPENSION_DELAY_MS);
 
-    assertThatThrownBy(() -> cluster.readCommitted("central-3")).hasMessageContaining("has not reached central-1");
+    assertThatThrownBy(() -> cluster.readCommitted("central-3"))
+        .hasMessageContaining("has not reached central-1");
 
     cluster.startNode("central-1");
     assertThat(cluster.readContents("central-3", KIND)).containsExactly("a");
@@ -80,11 +82,16 @@ class MetadataLogTest {
   @Test
   void cutOffVoterNeitherReadsNorWrites() {
     startCluster(1);
-    cluster.simulation.getNetwork().setPartitioned(List.of("central-1"), VOTERS.subList(1, 3), true);
+    cluster
+        .simulation
+        .getNetwork()
+        .setPartitioned(List.of("central-1"), VOTERS.subList(1, 3), true);
     cluster.simulation.runFor(2 * VoterMonitor.SUSPENSION_DELAY_MS);
 
-    assertThatThrownBy(() -> cluster.readCommitted("central-1")).hasFieldOrPropertyWithValue("code", "documents_unavailable");
-    assertThatThrownBy(() -> writeDocument("central-1", "a")).hasFieldOrPropertyWithValue("code", "documents_unavailable");
+    assertThatThrownBy(() -> cluster.readCommitted("central-1"))
+        .hasFieldOrPropertyWithValue("code", "documents_unavailable");
+    assertThatThrownBy(() -> writeDocument("central-1", "a"))
+        .hasFieldOrPropertyWithValue("code", "documents_unavailable");
   }
 
   /** Each cut leaves another state of the vote, as when a coordinator is killed during it. */
@@ -94,9 +101,18 @@ class MetadataLogTest {
     for (int cutMs = 0; cutMs < 60; cutMs++) {
       startCluster(1);
       long baseIndex = cluster.readCommitted("central-1").head().index();
-      var _ = cluster.getLog("central-1").writeRevisions(baseIndex, List.of(LogHead.TOPOLOGY), List.of(LogCluster.createRevision(KIND, "a", 0, "a")));
+      var _ =
+          cluster
+              .getLog("central-1")
+              .writeRevisions(
+                  baseIndex,
+                  List.of(LogHead.TOPOLOGY),
+                  List.of(LogCluster.createRevision(KIND, "a", 0, "a")));
       cluster.simulation.runFor(cutMs);
-      cluster.simulation.getNetwork().setPartitioned(List.of("central-1"), VOTERS.subList(1, 3), true);
+      cluster
+          .simulation
+          .getNetwork()
+          .setPartitioned(List.of("central-1"), VOTERS.subList(1, 3), true);
       Topology fence = cluster.getTopology().withSettings(cluster.getTopology().settings());
       cluster.simulation.await(cluster.getEnvironment("central-2").topologyStore().install(fence));
 
@@ -119,7 +135,10 @@ class MetadataLogTest {
       cluster.writeRevisions(
           "central-2",
           IntStream.range(0, 100_000)
-              .mapToObj(id -> LogCluster.createRevision("catalog", Integer.toString(id), uploadVersion, "v" + uploadVersion))
+              .mapToObj(
+                  id ->
+                      LogCluster.createRevision(
+                          "catalog", Integer.toString(id), uploadVersion, "v" + uploadVersion))
               .toArray(Revision[]::new));
     }
     cluster.simulation.runFor(3_000);
@@ -134,7 +153,8 @@ class MetadataLogTest {
   void deletesTheSegmentsOfSupersededRevisions() {
     startCluster(1);
     for (int version = 1; version <= 200; version++) {
-      cluster.writeRevisions("central-2", LogCluster.createRevision(KIND, "a", version, "x".repeat(100)));
+      cluster.writeRevisions(
+          "central-2", LogCluster.createRevision(KIND, "a", version, "x".repeat(100)));
     }
     cluster.simulation.runFor(60_000);
 
@@ -173,7 +193,10 @@ class MetadataLogTest {
     Revision revision = LogCluster.createRevision(kind, "central-2", 1, "a");
 
     if (kind.equals(DocumentId.READ_KIND)) {
-      cluster.getLog("central-2").getLocalDocuments().writeContent(revision.getId(), revision.getContent());
+      cluster
+          .getLog("central-2")
+          .getLocalDocuments()
+          .writeContent(revision.getId(), revision.getContent());
     }
     cluster.writeRevisions("central-2", revision);
 

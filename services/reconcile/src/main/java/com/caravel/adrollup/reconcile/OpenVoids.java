@@ -1,10 +1,9 @@
 package com.caravel.adrollup.reconcile;
 
-import com.caravel.adrollup.metadata.DocumentSnapshot;
-import com.caravel.adrollup.metadata.Revision;
-
 import com.caravel.adrollup.metadata.DocumentId;
+import com.caravel.adrollup.metadata.DocumentSnapshot;
 import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.metadata.Revision;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Dimension;
@@ -163,7 +162,9 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
       throw reason.createMismatchError("at most %d bytes".formatted(Event.MAX_REASON_BYTES));
     }
     DocumentSnapshot snapshot;
-do { snapshot = documents.readSnapshot(); } while (!commitRequest(snapshot, openVoid.id(), openVoid));
+    do {
+      snapshot = documents.readSnapshot();
+    } while (!commitRequest(snapshot, openVoid.id(), openVoid));
     return openVoid;
   }
 
@@ -179,8 +180,10 @@ do { snapshot = documents.readSnapshot(); } while (!commitRequest(snapshot, open
   public void closeVoid(OpenVoid openVoid, RevisionUploader uploader)
       throws IOException, InterruptedException {
     DocumentSnapshot snapshot = documents.readSnapshot();
- if (!openVoid.equals(findVoid(snapshot, openVoid.id()))) { return; }
- long version = getBaseVersion(snapshot, openVoid.id()) + 1;
+    if (!openVoid.equals(findVoid(snapshot, openVoid.id()))) {
+      return;
+    }
+    long version = getBaseVersion(snapshot, openVoid.id()) + 1;
     byte[] content = encodeDocument(null);
     uploader.uploadRevision(
         documents,
@@ -206,17 +209,21 @@ do { snapshot = documents.readSnapshot(); } while (!commitRequest(snapshot, open
   /** Returns whether this node's own, possibly stale copies have an automatic void. */
   public boolean hasLocalAutomaticVoid() throws IOException, InterruptedException {
     for (DocumentId id : documents.listLocally(DOCUMENT_KIND, null)) {
- byte[] content = documents.readLocalContent(id);
- if (content != null && decodeVoid(content).filter(OpenVoid::automatic).isPresent()) { return true; }
- }
- return false;
+      byte[] content = documents.readLocalContent(id);
+      if (content != null && decodeVoid(content).filter(OpenVoid::automatic).isPresent()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public List<OpenVoid> listVoids() throws IOException, InterruptedException {
     DocumentSnapshot snapshot = documents.readSnapshot();
- List<OpenVoid> openVoids = new ArrayList<>();
- for (DocumentId id : snapshot.listIds(DOCUMENT_KIND)) { decodeVoid(documents.readContent(snapshot, id)).ifPresent(openVoids::add); }
- return openVoids;
+    List<OpenVoid> openVoids = new ArrayList<>();
+    for (DocumentId id : snapshot.listIds(DOCUMENT_KIND)) {
+      decodeVoid(documents.readContent(snapshot, id)).ifPresent(openVoids::add);
+    }
+    return openVoids;
   }
 
   /**
@@ -258,7 +265,9 @@ do { snapshot = documents.readSnapshot(); } while (!commitRequest(snapshot, open
 
   private @Nullable OpenVoid findVoid(DocumentSnapshot snapshot, String id) throws IOException {
     DocumentId revision = snapshot.findRevision(DOCUMENT_KIND, id);
-    return revision == null ? null : decodeVoid(documents.readContent(snapshot, revision)).orElse(null);
+    return revision == null
+        ? null
+        : decodeVoid(documents.readContent(snapshot, revision)).orElse(null);
   }
 
   private static Optional<OpenVoid> decodeVoid(byte[] content) throws IOException {
@@ -266,9 +275,13 @@ do { snapshot = documents.readSnapshot(); } while (!commitRequest(snapshot, open
   }
 
   /** Returns false if a void has changed since snapshot. */
-  private boolean commitRequest(DocumentSnapshot snapshot, String id, @Nullable OpenVoid value) throws IOException, InterruptedException {
+  private boolean commitRequest(DocumentSnapshot snapshot, String id, @Nullable OpenVoid value)
+      throws IOException, InterruptedException {
     long version = getBaseVersion(snapshot, id) + REQUEST_VERSION_INCREMENT;
-    return documents.commitRevisions(snapshot, List.of(DOCUMENT_KIND), List.of(Revision.create(DOCUMENT_KIND, id, version, encodeDocument(value))));
+    return documents.commitRevisions(
+        snapshot,
+        List.of(DOCUMENT_KIND),
+        List.of(Revision.create(DOCUMENT_KIND, id, version, encodeDocument(value))));
   }
 
   private long getBaseVersion(DocumentSnapshot snapshot, String id) {

@@ -24,7 +24,8 @@ public record ClusterFile(List<Node> nodes, Tokens tokens, @Nullable String caFi
       String name,
       NodeRole role,
       @Nullable String site,
-      @Nullable Integer shard, @Nullable String zone,
+      @Nullable Integer shard,
+      @Nullable String zone,
       String url,
       @Nullable Long pid,
       String dataDir) {}

@@ -30,10 +30,14 @@ public final class ClusterOptions {
           "Site names. Default: us-east, us-west, eu-west, eu-central, ap-south, ap-northeast.")
   private @Nullable List<String> sites;
 
-  @Option(names = "--zones", split = ",", paramLabel = "ZONE", description = "Three zone names. Each shard gets one replica in each. Default: no zones.")
- private @Nullable List<String> zones;
+  @Option(
+      names = "--zones",
+      split = ",",
+      paramLabel = "ZONE",
+      description = "Three zone names. Each shard gets one replica in each. Default: no zones.")
+  private @Nullable List<String> zones;
 
- @Option(names = "--shards", paramLabel = "N", description = "Number of shards. Default: 1.")
+  @Option(names = "--shards", paramLabel = "N", description = "Number of shards. Default: 1.")
   private @Nullable Integer shardCount;
 
   @Option(
@@ -63,13 +67,18 @@ public final class ClusterOptions {
                 && new HashSet<>(sites).size() == sites.size()
                 && !sites.contains(Topology.CENTRAL_SITE)),
         "--sites=%s must be distinct names other than 'central'".formatted(sites));
-    checkOption(zones == null || (zones.size() == Topology.REPLICATION_FACTOR && new HashSet<>(zones).size() == zones.size() && !zones.contains("")),
- "--zones=%s must be %d distinct names".formatted(zones, Topology.REPLICATION_FACTOR));
- if (!cluster.getDirectory().isInitialized()) {
+    checkOption(
+        zones == null
+            || (zones.size() == Topology.REPLICATION_FACTOR
+                && new HashSet<>(zones).size() == zones.size()
+                && !zones.contains("")),
+        "--zones=%s must be %d distinct names".formatted(zones, Topology.REPLICATION_FACTOR));
+    if (!cluster.getDirectory().isInitialized()) {
       cluster
           .openConfiguration()
           .initializeCluster(
-              Objects.requireNonNullElse(sites, LocalCluster.DEFAULT_SITES), Objects.requireNonNullElse(zones, List.of()),
+              Objects.requireNonNullElse(sites, LocalCluster.DEFAULT_SITES),
+              Objects.requireNonNullElse(zones, List.of()),
               Objects.requireNonNullElse(shardCount, 1),
               settings,
               tls);
@@ -80,9 +89,12 @@ public final class ClusterOptions {
         sites == null || new HashSet<>(sites).equals(new HashSet<>(topology.getSites())),
         "--sites=%s differs from the existing cluster's %s; change them with 'adrollup topology'"
             .formatted(sites, topology.getSites()));
-    checkOption(zones == null || new HashSet<>(zones).equals(new HashSet<>(topology.getZones())),
- "--zones=%s differs from the existing cluster's %s; change them with 'adrollup topology'".formatted(zones, topology.getZones()));
- checkOption( shardCount == null || shardCount == topology.shards().size(),
+    checkOption(
+        zones == null || new HashSet<>(zones).equals(new HashSet<>(topology.getZones())),
+        "--zones=%s differs from the existing cluster's %s; change them with 'adrollup topology'"
+            .formatted(zones, topology.getZones()));
+    checkOption(
+        shardCount == null || shardCount == topology.shards().size(),
         "--shards=%s differs from the existing cluster's %d; change it with 'adrollup topology'"
             .formatted(shardCount, topology.shards().size()));
     checkOption(

@@ -17,7 +17,8 @@ import picocli.CommandLine.Parameters;
         "Controls the link of a site or a zone to all other nodes. Clients still reach its nodes.")
 final class LinkCommand {
   @Command(name = "cut", description = "Cuts the link.")
-  void cutLink(@Mixin DataDirectoryOption directory, @Parameters(paramLabel = "SITE|ZONE") String linkName)
+  void cutLink(
+      @Mixin DataDirectoryOption directory, @Parameters(paramLabel = "SITE|ZONE") String linkName)
       throws IOException {
     directory
         .openCluster()
@@ -26,7 +27,8 @@ final class LinkCommand {
   }
 
   @Command(name = "heal", description = "Ends a cut.")
-  void healLink(@Mixin DataDirectoryOption directory, @Parameters(paramLabel = "SITE|ZONE") String linkName)
+  void healLink(
+      @Mixin DataDirectoryOption directory, @Parameters(paramLabel = "SITE|ZONE") String linkName)
       throws IOException {
     directory
         .openCluster()
@@ -55,7 +57,8 @@ final class LinkCommand {
     directory
         .openCluster()
         .getLinks()
-        .updateConditions(linkName,
+        .updateConditions(
+            linkName,
             conditions -> new LinkConditions(conditions.cut(), latency.toMillis(), bytesPerSecond));
   }
 

@@ -1,7 +1,5 @@
 package com.caravel.adrollup.cli.local;
 
-import com.caravel.adrollup.model.topology.TopologyBuilder;
-
 import com.caravel.adrollup.billing.BillingSettings;
 import com.caravel.adrollup.cli.local.link.LinkControl;
 import com.caravel.adrollup.model.settings.Settings;
@@ -10,6 +8,7 @@ import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.model.topology.TopologyBuilder;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.config.ConfigFiles;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
@@ -61,13 +60,20 @@ public final class LocalConfiguration {
 
   /** Creates the cluster's keys, topology and node configurations. */
   public void initializeCluster(
-      List<String> sites, int shardCount, Map<String, String> settings, boolean tls) throws IOException {
- initializeCluster(sites, List.of(), shardCount, settings, tls);
-}
+      List<String> sites, int shardCount, Map<String, String> settings, boolean tls)
+      throws IOException {
+    initializeCluster(sites, List.of(), shardCount, settings, tls);
+  }
 
-/** Creates a cluster whose shards have one replica in each of zones, unless that is empty. */
-public void initializeCluster(List<String> sites, List<String> zones, int shardCount, Map<String, String> settings, boolean tls) throws IOException {
- String clusterId = "local-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+  /** Creates a cluster whose shards have one replica in each of zones, unless that is empty. */
+  public void initializeCluster(
+      List<String> sites,
+      List<String> zones,
+      int shardCount,
+      Map<String, String> settings,
+      boolean tls)
+      throws IOException {
+    String clusterId = "local-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
     Topology layout =
         Topology.create(
             clusterId,
@@ -79,10 +85,14 @@ public void initializeCluster(List<String> sites, List<String> zones, int shardC
                 .withAll(settings),
             (name, role) -> createNodeSpec(name, role, tls));
     TopologyBuilder builder = new TopologyBuilder(layout).setVersion(layout.version());
- for (Shard shard : layout.shards()) { for (int index = 0; index < zones.size(); index++) {
- builder.putNode(layout.getNode(shard.replicas().get(index)).withZone(zones.get(index))); } }
- checkLinkNames(builder.build());
- Topology topology = initializer.initializeCluster(builder.build(), node -> createNodeOptions(node, Map.of()));
+    for (Shard shard : layout.shards()) {
+      for (int index = 0; index < zones.size(); index++) {
+        builder.putNode(layout.getNode(shard.replicas().get(index)).withZone(zones.get(index)));
+      }
+    }
+    checkLinkNames(builder.build());
+    Topology topology =
+        initializer.initializeCluster(builder.build(), node -> createNodeOptions(node, Map.of()));
     for (NodeSpec node : topology.nodes()) {
       writeNodeConfig(topology, node);
     }
@@ -92,7 +102,9 @@ public void initializeCluster(List<String> sites, List<String> zones, int shardC
   public static void checkLinkNames(Topology topology) {
     for (SiteGroup group : topology.groups()) {
       if (topology.getZones().contains(group.site())) {
-        throw new IllegalArgumentException("A local cluster cannot have both a site and a zone named '%s'".formatted(group.site()));
+        throw new IllegalArgumentException(
+            "A local cluster cannot have both a site and a zone named '%s'"
+                .formatted(group.site()));
       }
     }
   }
@@ -146,7 +158,10 @@ public void initializeCluster(List<String> sites, List<String> zones, int shardC
     return new ClusterFile.Node(
         node.name(),
         node.role(),
-        site, shard, node.zone().isEmpty() ? null : node.zone(), node.url(),
+        site,
+        shard,
+        node.zone().isEmpty() ? null : node.zone(),
+        node.url(),
         pid,
         getNodeDataDirectory(node).toString());
   }

@@ -1,18 +1,17 @@
 package com.caravel.adrollup.cli.status;
 
-import com.caravel.adrollup.metadata.MetadataLog;
-import com.caravel.adrollup.model.topology.Topology;
-
 import static com.caravel.adrollup.cli.status.Quantities.formatDuration;
 
 import com.caravel.adrollup.backup.BackupStatus;
 import com.caravel.adrollup.log.SiteLogStatus;
+import com.caravel.adrollup.metadata.MetadataLog;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.ReplicaStatus;
 import com.caravel.adrollup.server.health.NodeStatus;
 import com.caravel.adrollup.store.ArchiveStatus;
@@ -40,8 +39,8 @@ final class Diagnosis {
     Diagnosis diagnosis = new Diagnosis(view);
     view.getTopology().getActiveShards().forEach(diagnosis::checkShard);
     diagnosis.checkMetadataLog();
- diagnosis.checkZones();
- if (LineageSettings.isDrill(view.getTopology().settings())) {
+    diagnosis.checkZones();
+    if (LineageSettings.isDrill(view.getTopology().settings())) {
       // A drill has no site nodes.
       view.getTopology()
           .shards()
@@ -64,33 +63,50 @@ final class Diagnosis {
   }
 
   private void checkMetadataLog() {
-    MetadataLog.Status newest = view.getNodes().stream().flatMap(node -> node.findMetadataLog().stream())
-            .max(Comparator.comparingLong(MetadataLog.Status::entryNumber)).orElse(null);
+    MetadataLog.Status newest =
+        view.getNodes().stream()
+            .flatMap(node -> node.findMetadataLog().stream())
+            .max(Comparator.comparingLong(MetadataLog.Status::entryNumber))
+            .orElse(null);
     if (newest == null) {
       return;
     }
-    List<String> available = view.getNodes(newest.voters()).stream()
+    List<String> available =
+        view.getNodes(newest.voters()).stream()
             .filter(node -> node.findMetadataLog().filter(MetadataLog.Status::canVote).isPresent())
-            .map(NodeView::name).toList();
+            .map(NodeView::name)
+            .toList();
     if (available.size() <= newest.voters().size() / 2) {
-      problems.add("Statements, catalog uploads, open voids and topology changes are refused: of the voters %s, only %s answer and have reached the others since they started"
+      problems.add(
+          "Statements, catalog uploads, open voids and topology changes are refused: of the voters %s, only %s answer and have reached the others since they started"
               .formatted(newest.voters(), available));
     } else if (!newest.awaitedImports().isEmpty()) {
-      problems.add("Statements, catalog uploads and open voids are refused until %s have imported their documents into the metadata log".formatted(newest.awaitedImports()));
+      problems.add(
+          "Statements, catalog uploads and open voids are refused until %s have imported their documents into the metadata log"
+              .formatted(newest.awaitedImports()));
     }
   }
 
   private void checkZones() {
     Topology topology = view.getTopology();
     for (String zone : topology.getZones()) {
-      List<String> nodeNames = topology.getCentralNodes().stream().filter(node -> node.zone().equals(zone)).map(NodeSpec::name).toList();
+      List<String> nodeNames =
+          topology.getCentralNodes().stream()
+              .filter(node -> node.zone().equals(zone))
+              .map(NodeSpec::name)
+              .toList();
       if (view.getNodes(nodeNames).stream().allMatch(node -> node.error() != null)) {
-        problems.add("Zone %s is down or cut off: none of its %d nodes is reachable".formatted(zone, nodeNames.size()));
+        problems.add(
+            "Zone %s is down or cut off: none of its %d nodes is reachable"
+                .formatted(zone, nodeNames.size()));
       }
     }
     for (Shard shard : topology.shards()) {
-      if (!topology.getZones().isEmpty() && topology.getZones(shard).size() < Topology.REPLICATION_FACTOR) {
-        problems.add("Shard %d has its replicas only in the zones %s; run 'adrollup topology set-zones' or 'replace --zone'".formatted(shard.id(), topology.getZones(shard)));
+      if (!topology.getZones().isEmpty()
+          && topology.getZones(shard).size() < Topology.REPLICATION_FACTOR) {
+        problems.add(
+            "Shard %d has its replicas only in the zones %s; run 'adrollup topology set-zones' or 'replace --zone'"
+                .formatted(shard.id(), topology.getZones(shard)));
       }
     }
   }

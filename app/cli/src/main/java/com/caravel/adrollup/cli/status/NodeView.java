@@ -1,14 +1,13 @@
 package com.caravel.adrollup.cli.status;
 
-import com.caravel.adrollup.server.metadata.MetadataFeature;
-import com.caravel.adrollup.metadata.MetadataLog;
-
 import com.caravel.adrollup.backup.BackupStatus;
 import com.caravel.adrollup.log.SiteLogStatus;
+import com.caravel.adrollup.metadata.MetadataLog;
 import com.caravel.adrollup.replica.ReplicaStatus;
 import com.caravel.adrollup.server.backup.ArchiveFeature;
 import com.caravel.adrollup.server.backup.BackupFeature;
 import com.caravel.adrollup.server.health.NodeStatus;
+import com.caravel.adrollup.server.metadata.MetadataFeature;
 import com.caravel.adrollup.server.replica.ReplicaFeature;
 import com.caravel.adrollup.server.sitelog.SiteLogFeature;
 import com.caravel.adrollup.server.topology.TopologyFeature;
@@ -42,10 +41,11 @@ record NodeView(String name, @Nullable NodeStatus status, @Nullable String error
   }
 
   Optional<MetadataLog.Status> findMetadataLog() {
- return Optional.ofNullable(status).map(node -> node.findSection(MetadataFeature.STATUS_SECTION, MetadataLog.Status.class));
- }
+    return Optional.ofNullable(status)
+        .map(node -> node.findSection(MetadataFeature.STATUS_SECTION, MetadataLog.Status.class));
+  }
 
- Optional<BackupStatus> findBackup() {
+  Optional<BackupStatus> findBackup() {
     return Optional.ofNullable(status)
         .map(node -> node.findSection(BackupFeature.STATUS_SECTION, BackupStatus.class));
   }

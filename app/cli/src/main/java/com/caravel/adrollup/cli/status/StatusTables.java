@@ -1,7 +1,5 @@
 package com.caravel.adrollup.cli.status;
 
-import com.caravel.adrollup.model.topology.NodeSpec;
-
 import static com.caravel.adrollup.cli.status.Quantities.formatBytes;
 import static com.caravel.adrollup.cli.status.Quantities.formatDuration;
 
@@ -9,6 +7,7 @@ import com.caravel.adrollup.cli.query.TextTable;
 import com.caravel.adrollup.log.SiteLogStatus;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.settings.FeatureLevel;
+import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.ReplicaStatus;
@@ -93,10 +92,11 @@ final class StatusTables {
     NodeStatus status = node.status();
     String state = status == null ? "down" : status.ready() ? "ready" : "catching up";
     row.put("node", node.name());
- if (!topology.getZones().isEmpty()) {
- NodeSpec spec = topology.findNode(node.name());
- row.put("zone", spec == null ? "" : spec.zone()); }
- row.put("state", node.isCutOff() ? state + ", cut off" : state)
+    if (!topology.getZones().isEmpty()) {
+      NodeSpec spec = topology.findNode(node.name());
+      row.put("zone", spec == null ? "" : spec.zone());
+    }
+    row.put("state", node.isCutOff() ? state + ", cut off" : state)
         .put("uptime", status == null ? UNKNOWN : formatDuration(status.uptimeMs()))
         .put("disk_free", status == null ? UNKNOWN : formatBytes(status.diskUsableBytes()))
         .put("shard", node.findReplica().map(ReplicaStatus::shardId).orElse(null))

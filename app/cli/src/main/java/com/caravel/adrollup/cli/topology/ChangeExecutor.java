@@ -1,8 +1,7 @@
 package com.caravel.adrollup.cli.topology;
 
-import com.caravel.adrollup.control.TopologyRules;
-
 import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.control.TopologyRules;
 import com.caravel.adrollup.control.change.AddGroup;
 import com.caravel.adrollup.control.change.LatenessFence;
 import com.caravel.adrollup.control.change.RecoverGroup;
@@ -172,7 +171,7 @@ public final class ChangeExecutor {
     ClusterObservation observation = client.observeCluster();
     Topology lastPublished = directory.readTopology();
     if (observation.topology().version() < lastPublished.version()) {
-      // The node that published it may have lost its disk before another node fetched it. 
+      // The node that published it may have lost its disk before another node fetched it.
       client.publishTopology(lastPublished, skipVote);
       throw new IOException(
           "The central node had topology version=%d, which is older than %s"
@@ -192,7 +191,7 @@ public final class ChangeExecutor {
     switch (step) {
       case Step.Publish(Topology successor, String description) -> {
         TopologyRules.checkZonesKept(observation.topology(), successor);
- precondition.checkCluster();
+        precondition.checkCluster();
         provisioner.prepareTopology(observation.topology(), successor);
         client.publishTopology(directory.signTopology(successor), skipVote);
         printProgress("%s (version %d)".formatted(description, successor.version()));

@@ -29,7 +29,11 @@ record LocalProvisioner(LocalCluster cluster, LocalConfiguration configuration)
   @Override
   public void prepareTopology(Topology current, Topology successor) throws IOException {
     LocalConfiguration.checkLinkNames(successor);
- if (successor.nodes().stream().anyMatch(node -> current.findNode(node.name()) == null || !current.getNode(node.name()).zone().equals(node.zone()))) {
+    if (successor.nodes().stream()
+        .anyMatch(
+            node ->
+                current.findNode(node.name()) == null
+                    || !current.getNode(node.name()).zone().equals(node.zone()))) {
       for (NodeSpec node : current.nodes()) {
         configuration.writeNodeConfig(successor, node);
       }

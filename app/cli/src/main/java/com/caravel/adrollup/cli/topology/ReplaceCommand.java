@@ -37,11 +37,15 @@ final class ReplaceCommand implements Callable<Integer> {
   @Option(
       names = "--host",
       paramLabel = "HOST",
-      description = "The new machine, as '[central:ZONE] HOST [HTTP_PORT RPC_PORT]'. Default: the same address.")
+      description =
+          "The new machine, as '[central:ZONE] HOST [HTTP_PORT RPC_PORT]'. Default: the same address.")
   private @Nullable String host;
 
-@Option(names = "--zone", paramLabel = "ZONE", description = "The new machine's zone. Default: that in --host, or else the same zone.")
-private @Nullable String zone;
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "The new machine's zone. Default: that in --host, or else the same zone.")
+  private @Nullable String zone;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -55,7 +59,8 @@ private @Nullable String zone;
                 .getProvisioner()
                 .createNode(nodeName, current.role(), host)
                 .withGeneration(current.generation());
- replacement = zone == null ? Provisioner.inheritZone(replacement, current) : replacement.withZone(zone);
+    replacement =
+        zone == null ? Provisioner.inheritZone(replacement, current) : replacement.withZone(zone);
     // The cluster cannot tell a dead node from a replacement that has not started yet; this file
     // can.
     Path pendingFile = executor.getDirectory().root().resolve("replacing-" + nodeName + ".json");

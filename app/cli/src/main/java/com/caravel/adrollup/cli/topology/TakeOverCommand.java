@@ -306,7 +306,9 @@ public final class TakeOverCommand implements Callable<Integer> {
     TopologyBuilder builder = new TopologyBuilder(topology);
     for (int index = 0; index < hosts.size(); index++) {
       builder.putNode(
-          Provisioner.inheritZone(provisioner.createNode(lostNodes.get(index), NodeRole.CENTRAL, hosts.get(index)), topology.getNode(lostNodes.get(index))));
+          Provisioner.inheritZone(
+              provisioner.createNode(lostNodes.get(index), NodeRole.CENTRAL, hosts.get(index)),
+              topology.getNode(lostNodes.get(index))));
     }
     Topology layout = builder.build();
     TopologyRules.checkTopology(layout);

@@ -1,8 +1,5 @@
 package com.caravel.adrollup.cli.topology;
 
-import java.util.stream.IntStream;
-import com.caravel.adrollup.control.change.SetZones;
-
 import com.caravel.adrollup.control.change.AddGroup;
 import com.caravel.adrollup.control.change.CancelSplit;
 import com.caravel.adrollup.control.change.DeclareGroupLost;
@@ -10,6 +7,7 @@ import com.caravel.adrollup.control.change.DeclareIntervalLost;
 import com.caravel.adrollup.control.change.DeclareRangesLost;
 import com.caravel.adrollup.control.change.RaiseFeatureLevel;
 import com.caravel.adrollup.control.change.RetireGroup;
+import com.caravel.adrollup.control.change.SetZones;
 import com.caravel.adrollup.control.change.SplitShard;
 import com.caravel.adrollup.control.change.TopologyChange;
 import com.caravel.adrollup.control.change.UpdateSettings;
@@ -35,6 +33,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -84,8 +83,9 @@ public final class TopologyCommand {
                     .toList(),
                 Objects.requireNonNullElse(hosts, List.of()));
     if (parent != null && hosts == null && topology.getChildren(parent).isEmpty()) {
- nodes = copyZones(topology, parent, nodes); }
- executor.executeChange(new SplitShard(shardId, nodes), nodes);
+      nodes = copyZones(topology, parent, nodes);
+    }
+    executor.executeChange(new SplitShard(shardId, nodes), nodes);
   }
 
   @Command(
@@ -264,15 +264,22 @@ public final class TopologyCommand {
     }
   }
 
-  @Command(name = "set-zones", description = "Records the zones in which central nodes already run.")
+  @Command(
+      name = "set-zones",
+      description = "Records the zones in which central nodes already run.")
   void setZones(
       @Mixin ChangeOptions options,
-      @Parameters(paramLabel = "NODE=ZONE", arity = "1..*", description = "A central node and its zone.") Map<String, String> zonesByNode)
+      @Parameters(
+              paramLabel = "NODE=ZONE",
+              arity = "1..*",
+              description = "A central node and its zone.")
+          Map<String, String> zonesByNode)
       throws IOException, InterruptedException {
     options.createExecutor().executeChange(new SetZones(zonesByNode));
   }
 
-  @Command( name = "raise-feature-level",
+  @Command(
+      name = "raise-feature-level",
       description =
           "Ends an upgrade: lets the nodes use this release's formats. It cannot be undone.")
   void raiseFeatureLevel(@Mixin ChangeOptions options) throws IOException, InterruptedException {
@@ -286,7 +293,11 @@ public final class TopologyCommand {
   private static List<NodeSpec> copyZones(Topology topology, Shard parent, List<NodeSpec> nodes) {
     List<String> replicas = parent.replicas();
     return IntStream.range(0, nodes.size())
-        .mapToObj(index -> nodes.get(index).withZone(topology.getNode(replicas.get(index % replicas.size())).zone()))
+        .mapToObj(
+            index ->
+                nodes
+                    .get(index)
+                    .withZone(topology.getNode(replicas.get(index % replicas.size())).zone()))
         .toList();
   }
 

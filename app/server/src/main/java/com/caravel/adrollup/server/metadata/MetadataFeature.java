@@ -1,14 +1,9 @@
 package com.caravel.adrollup.server.metadata;
 
-import com.caravel.adrollup.server.metrics.MetricSink;
-import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.model.topology.NodeSpec;
-
-import com.caravel.adrollup.metadata.MetadataLog;
-
 import com.caravel.adrollup.backup.DocumentCopies;
 import com.caravel.adrollup.backup.DocumentRecovery;
 import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.metadata.MetadataLog;
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
 import com.caravel.adrollup.metadata.catalog.CurrencyChange;
@@ -20,14 +15,17 @@ import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.time.Zone;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.config.JsonErrors;
 import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.server.http.Router;
+import com.caravel.adrollup.server.metrics.MetricSink;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.server.query.QueryRoutes;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
@@ -47,9 +45,9 @@ import java.util.concurrent.locks.ReentrantLock;
 /** Adds the metadata log and the advertiser catalog to central nodes. */
 public final class MetadataFeature implements Feature {
   /** The name of the status section that holds a {@link MetadataLog.Status}. */
- public static final String STATUS_SECTION = "metadata";
+  public static final String STATUS_SECTION = "metadata";
 
- private static final int MAX_UPLOAD_BYTES = 32 << 20;
+  private static final int MAX_UPLOAD_BYTES = 32 << 20;
   private static final String JSON_TYPE = "application/json";
 
   record Entries(List<UploadedEntry> advertisers) {
@@ -68,36 +66,48 @@ public final class MetadataFeature implements Feature {
     }
     DocumentRecovery recovery = new DocumentRecovery(node.getEnvironment());
     MetadataLog log = new MetadataLog(node.getEnvironment(), recovery::checkCompleted);
- DocumentStore documents = new DocumentStore(node.getEnvironment(), log);
- log.start();
- node.addComponent(MetadataLog.class, log);
- node.addStatusSection(STATUS_SECTION, log::getStatus);
+    DocumentStore documents = new DocumentStore(node.getEnvironment(), log);
+    log.start();
+    node.addComponent(MetadataLog.class, log);
+    node.addStatusSection(STATUS_SECTION, log::getStatus);
     recovery.start(documents);
     node.getMetrics().addSource(sink -> addMetrics(sink, node.getEnvironment(), log.getStatus()));
- node.addComponent(DocumentRecovery.class, recovery);
+    node.addComponent(DocumentRecovery.class, recovery);
     node.addResource(recovery);
     node.addReadinessCheck(recovery::findPendingReason);
     node.addComponent(DocumentStore.class, documents);
-    node.addReadinessCheck(() -> log.hasJoined() ? Optional.empty() : Optional.of("This node has not yet joined the metadata log"));
+    node.addReadinessCheck(
+        () ->
+            log.hasJoined()
+                ? Optional.empty()
+                : Optional.of("This node has not yet joined the metadata log"));
     node.addReadinessCheck(
         () ->
             documents.isCaughtUp()
                 ? Optional.empty()
                 : Optional.of(
                     "Statements and the catalog are not yet copied from the other central nodes"));
-    AdvertiserCatalog catalog =
-        new AdvertiserCatalog(
-            documents, node.getEnvironment().clock());
+    AdvertiserCatalog catalog = new AdvertiserCatalog(documents, node.getEnvironment().clock());
     node.addComponent(AdvertiserCatalog.class, catalog);
     node.addComponent(CurrencyHistory.class, new CurrencyHistory(documents, catalog));
     addCatalogRoutes(node, catalog);
   }
 
-  private static void addMetrics(MetricSink sink, NodeEnvironment environment, MetadataLog.Status status) {
-    sink.addFlag("adrollup_metadata_can_vote", "Whether this node is a voter of the metadata log whose votes count.", status.canVote());
-    sink.addGauge("adrollup_metadata_bytes", "Size of the metadata log's segments.", status.sizeBytes());
+  private static void addMetrics(
+      MetricSink sink, NodeEnvironment environment, MetadataLog.Status status) {
+    sink.addFlag(
+        "adrollup_metadata_can_vote",
+        "Whether this node is a voter of the metadata log whose votes count.",
+        status.canVote());
+    sink.addGauge(
+        "adrollup_metadata_bytes", "Size of the metadata log's segments.", status.sizeBytes());
     NodeSpec node = environment.topology().findNode(environment.nodeName());
-    sink.addFlag("adrollup_zone_info", "Always 1; the label is this central node's zone, if it has one.", true, "zone", node == null ? "" : node.zone());
+    sink.addFlag(
+        "adrollup_zone_info",
+        "Always 1; the label is this central node's zone, if it has one.",
+        true,
+        "zone",
+        node == null ? "" : node.zone());
   }
 
   private static void addCatalogRoutes(NodeContext node, AdvertiserCatalog catalog) {

@@ -1,9 +1,6 @@
 package com.caravel.adrollup.server.setup;
 
 import com.caravel.adrollup.model.settings.FeatureLevel;
-
-import java.util.stream.IntStream;
-
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.NodeRole;
@@ -22,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /**
  * A list of machines, one {@code SITE HOST [HTTP_PORT RPC_PORT]} per line, with {@code #} comments.
@@ -33,7 +31,7 @@ public final class HostList {
 
   private static final String ZONE_PREFIX = Topology.CENTRAL_SITE + ":";
 
-private final Map<String, List<NodeSpec>> nodesBySite = new LinkedHashMap<>();
+  private final Map<String, List<NodeSpec>> nodesBySite = new LinkedHashMap<>();
   private final Set<InetSocketAddress> usedAddresses = new HashSet<>();
 
   private HostList() {}
@@ -55,11 +53,13 @@ private final Map<String, List<NodeSpec>> nodesBySite = new LinkedHashMap<>();
     return hosts;
   }
 
-  /** Returns a node of generation 1 on the machine {@code [central:ZONE] HOST [HTTP_PORT RPC_PORT]}. */
+  /**
+   * Returns a node of generation 1 on the machine {@code [central:ZONE] HOST [HTTP_PORT RPC_PORT]}.
+   */
   public static NodeSpec parseNode(String name, NodeRole role, String host) {
     String[] fields = host.strip().split("\\s+", -1);
- String zone = parseZone(fields[0]);
- fields = zone.isEmpty() ? fields : Arrays.copyOfRange(fields, 1, fields.length);
+    String zone = parseZone(fields[0]);
+    fields = zone.isEmpty() ? fields : Arrays.copyOfRange(fields, 1, fields.length);
     if (fields.length != 1 && fields.length != 3) {
       throw new IllegalArgumentException(
           "Invalid host '%s': expected [central:ZONE] HOST [HTTP_PORT RPC_PORT]".formatted(host));
@@ -73,8 +73,8 @@ private final Map<String, List<NodeSpec>> nodesBySite = new LinkedHashMap<>();
   }
 
   /**
-   * Returns version 1, in which each three consecutive hosts of a site form a group or a shard. With
-   * zones, the n-th hosts of the three zones form a shard.
+   * Returns version 1, in which each three consecutive hosts of a site form a group or a shard.
+   * With zones, the n-th hosts of the three zones form a shard.
    */
   public Topology createTopology(String clusterId, Settings settings) {
     if (!nodesBySite.containsKey(Topology.CENTRAL_SITE) || nodesBySite.size() < 2) {
@@ -101,7 +101,8 @@ private final Map<String, List<NodeSpec>> nodesBySite = new LinkedHashMap<>();
             }
           }
         });
-    return new Topology(clusterId, 1, getNodes(), groups, shards, FeatureLevel.applyInitialLevel(settings));
+    return new Topology(
+        clusterId, 1, getNodes(), groups, shards, FeatureLevel.applyInitialLevel(settings));
   }
 
   private void addHost(String[] fields) {
@@ -109,18 +110,21 @@ private final Map<String, List<NodeSpec>> nodesBySite = new LinkedHashMap<>();
       throw new IllegalArgumentException("expected SITE HOST [HTTP_PORT RPC_PORT]");
     }
     String zone = parseZone(fields[0]);
- String site = zone.isEmpty() ? fields[0] : Topology.CENTRAL_SITE;
+    String site = zone.isEmpty() ? fields[0] : Topology.CENTRAL_SITE;
     List<NodeSpec> nodes = nodesBySite.computeIfAbsent(site, _ -> new ArrayList<>());
     nodes.add(
         createNode(
-            site + "-" + (nodes.size() + 1),
-            site.equals(Topology.CENTRAL_SITE) ? NodeRole.CENTRAL : NodeRole.SITE,
-            Arrays.copyOfRange(fields, 1, fields.length)).withZone(zone)); }
+                site + "-" + (nodes.size() + 1),
+                site.equals(Topology.CENTRAL_SITE) ? NodeRole.CENTRAL : NodeRole.SITE,
+                Arrays.copyOfRange(fields, 1, fields.length))
+            .withZone(zone));
+  }
 
   /** Returns the empty string unless site names a zone. */
   private static String parseZone(String site) {
     if (site.equals(ZONE_PREFIX)) {
-      throw new IllegalArgumentException("'%s' lacks a zone, expected central:ZONE".formatted(site));
+      throw new IllegalArgumentException(
+          "'%s' lacks a zone, expected central:ZONE".formatted(site));
     }
     return site.startsWith(ZONE_PREFIX) ? site.substring(ZONE_PREFIX.length()) : "";
   }
@@ -151,8 +155,10 @@ private final Map<String, List<NodeSpec>> nodesBySite = new LinkedHashMap<>();
   }
 
   private static List<List<String>> partitionNodes(String site, List<NodeSpec> nodes) {
- if (nodes.stream().anyMatch(node -> !node.zone().isEmpty())) { return partitionByZone(nodes); }
- if (nodes.size() % Topology.REPLICATION_FACTOR != 0) {
+    if (nodes.stream().anyMatch(node -> !node.zone().isEmpty())) {
+      return partitionByZone(nodes);
+    }
+    if (nodes.size() % Topology.REPLICATION_FACTOR != 0) {
       throw new IllegalArgumentException(
           "site=%s has %d hosts, expected a multiple of %d"
               .formatted(site, nodes.size(), Topology.REPLICATION_FACTOR));
@@ -165,7 +171,8 @@ private final Map<String, List<NodeSpec>> nodesBySite = new LinkedHashMap<>();
 
   private static List<List<String>> partitionByZone(List<NodeSpec> nodes) {
     Map<String, List<String>> namesByZone = new LinkedHashMap<>();
-    nodes.forEach(node -> namesByZone.computeIfAbsent(node.zone(), _ -> new ArrayList<>()).add(node.name()));
+    nodes.forEach(
+        node -> namesByZone.computeIfAbsent(node.zone(), _ -> new ArrayList<>()).add(node.name()));
     int shardCount = nodes.size() / Topology.REPLICATION_FACTOR;
     if (namesByZone.containsKey("")
         || namesByZone.size() != Topology.REPLICATION_FACTOR
@@ -174,6 +181,8 @@ private final Map<String, List<NodeSpec>> nodesBySite = new LinkedHashMap<>();
           "The central hosts by zone are %s, expected a zone for every host, and equally many hosts in each of %d zones"
               .formatted(namesByZone, Topology.REPLICATION_FACTOR));
     }
-    return IntStream.range(0, shardCount).mapToObj(index -> namesByZone.values().stream().map(names -> names.get(index)).toList()).toList();
+    return IntStream.range(0, shardCount)
+        .mapToObj(index -> namesByZone.values().stream().map(names -> names.get(index)).toList())
+        .toList();
   }
 }

@@ -1,8 +1,7 @@
 package com.caravel.adrollup.server.topology;
 
-import com.caravel.adrollup.metadata.MetadataLog;
-
 import com.caravel.adrollup.control.TopologyService;
+import com.caravel.adrollup.metadata.MetadataLog;
 import com.caravel.adrollup.mirror.Mirror;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.PositionCodec;
@@ -38,7 +37,9 @@ public final class TopologyFeature implements Feature {
     }
     TopologyService service =
         new TopologyService(
-            node.getEnvironment(), node.getComponent(Mirror.class).getDiskRegistry(), node.getComponent(MetadataLog.class));
+            node.getEnvironment(),
+            node.getComponent(Mirror.class).getDiskRegistry(),
+            node.getComponent(MetadataLog.class));
     node.getEnvironment().loop().haltOnFailure(service.start());
     node.addComponent(TopologyService.class, service);
     node.addStatusSection(RETIRED_SECTION, () -> createRetiredStatus(service));
@@ -73,7 +74,6 @@ public final class TopologyFeature implements Feature {
     countsByGroup.values().removeIf(count -> count == 0);
     return new RetiredStatus(countsByGroup);
   }
-
 
   private static void publishTopology(Exchange exchange, TopologyService service)
       throws IOException, InterruptedException {

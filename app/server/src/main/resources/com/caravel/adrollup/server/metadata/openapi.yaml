@@ -20,7 +20,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/CatalogEntries"}}}
       responses:
         "200":
-          description: The entries are on at least two central nodes.
+          description: The entries are in the metadata log.
           content:
             application/json:
               schema: {type: object, required: [stored], properties: {stored: {type: integer}}}

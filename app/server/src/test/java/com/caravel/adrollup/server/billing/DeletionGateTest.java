@@ -1,13 +1,12 @@
 package com.caravel.adrollup.server.billing;
 
-import com.caravel.adrollup.metadata.DocumentSnapshot;
-import com.caravel.adrollup.metadata.Ledger;
-import com.caravel.adrollup.metadata.Revision;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.metadata.DocumentId;
+import com.caravel.adrollup.metadata.DocumentSnapshot;
 import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.metadata.Ledger;
+import com.caravel.adrollup.metadata.Revision;
 import com.caravel.adrollup.mirror.MirrorSettings;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -137,9 +136,11 @@ class DeletionGateTest {
   }
 
   @Test
-  void firstAppendThatBeganBeforeAPurgeAddsNoEntry(@TempDir Path root) throws Exception { try (BillingCluster cluster = new BillingCluster(root)) {
-DocumentStore documents = cluster.nodes.getContext("central-1").getComponent(DocumentStore.class);
-DocumentSnapshot snapshot = documents.readSnapshot();
+  void firstAppendThatBeganBeforeAPurgeAddsNoEntry(@TempDir Path root) throws Exception {
+    try (BillingCluster cluster = new BillingCluster(root)) {
+      DocumentStore documents =
+          cluster.nodes.getContext("central-1").getComponent(DocumentStore.class);
+      DocumentSnapshot snapshot = documents.readSnapshot();
       cluster.installSetting(RetentionSettings.PURGING_ADVERTISERS.key(), "7");
       cluster.fetchJson("central-2", "/v1/unbilled?advertiser=7", null);
       cluster.installSetting(RetentionSettings.PURGING_ADVERTISERS.key(), "");
@@ -221,7 +222,7 @@ DocumentSnapshot snapshot = documents.readSnapshot();
                   "data_loss",
                   List.of()));
       String id = DocumentId.computeDigest(content);
-      
+
       String entry =
           Json.MAPPER.writeValueAsString(
               Map.of(
@@ -239,11 +240,11 @@ DocumentSnapshot snapshot = documents.readSnapshot();
       cluster.fetchJson("central-2", "/v1/unbilled?advertiser=7", null);
 
       List<Revision> attachments = List.of(Revision.create("statement-content", id, 0, content));
- assertThat(new Ledger(documents).appendEntry(snapshot, entry, attachments)).isFalse();
- assertThat(cluster.fetchJson("central-2", "/v1/statements", null).findValuesAsText("id")).hasSize(entryCount);
+      assertThat(new Ledger(documents).appendEntry(snapshot, entry, attachments)).isFalse();
+      assertThat(cluster.fetchJson("central-2", "/v1/statements", null).findValuesAsText("id"))
+          .hasSize(entryCount);
     }
   }
-
 
   private static JsonNode createApril(BillingCluster cluster, String marchId) throws Exception {
     Map<String, String> request =

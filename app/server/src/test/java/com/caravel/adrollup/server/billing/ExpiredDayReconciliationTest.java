@@ -132,7 +132,6 @@ class ExpiredDayReconciliationTest {
     cluster.nodes.startNode(FAULTY_NODE, Features.ALL);
     TestCluster.waitUntil(
         () -> cluster.nodes.getContext(FAULTY_NODE).collectNotReadyReasons().isEmpty());
-    
   }
 
   private void publishFloor() throws Exception {

@@ -1,12 +1,11 @@
 package com.caravel.adrollup.server.metadata;
 
-import com.caravel.adrollup.metadata.MetadataLog;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.metadata.MetadataLog;
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.metadata.catalog.CatalogZones;
 import com.caravel.adrollup.metadata.catalog.CurrencyChange;
@@ -230,13 +229,17 @@ class CatalogTest {
       assertThat(executor.invokeAll(uploads))
           .map(Future::resultNow)
           .containsExactlyInAnyOrder("200", "409 currency_changed");
- // The refused upload has stored none of its entries.
- assertThat(cluster.getContext("central-3").getComponent(AdvertiserCatalog.class).listAllEntries()).hasSize(31);
+      // The refused upload has stored none of its entries.
+      assertThat(
+              cluster
+                  .getContext("central-3")
+                  .getComponent(AdvertiserCatalog.class)
+                  .listAllEntries())
+          .hasSize(31);
       assertThat(List.of(uploads.getFirst().call(), uploads.getLast().call()))
           .containsExactlyInAnyOrder("200", "409 currency_changed");
     }
   }
-
 
   @Test
   void uploadOfMoreEntriesThanTheHeapAllowsIsRefused(@TempDir Path root) throws Exception {
@@ -373,7 +376,12 @@ class CatalogTest {
           cluster
               .startNode(node.name(), List.of(new MetadataFeature()))
               .getContext()
-              .getComponent(MetadataLog.class)); } TestCluster.waitUntil(() -> logs.stream().allMatch(log -> log.isCaughtUp() && log.getStatus().awaitedImports().isEmpty()));
+              .getComponent(MetadataLog.class));
+    }
+    TestCluster.waitUntil(
+        () ->
+            logs.stream()
+                .allMatch(log -> log.isCaughtUp() && log.getStatus().awaitedImports().isEmpty()));
     return cluster;
   }
 

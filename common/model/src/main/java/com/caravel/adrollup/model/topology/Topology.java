@@ -123,7 +123,11 @@ public record Topology(
 
   /** Returns the distinct zones of the replicas of shard, in their order. */
   public List<String> getZones(Shard shard) {
-    return shard.replicas().stream().map(name -> getNode(name).zone()).filter(zone -> !zone.isEmpty()).distinct().toList();
+    return shard.replicas().stream()
+        .map(name -> getNode(name).zone())
+        .filter(zone -> !zone.isEmpty())
+        .distinct()
+        .toList();
   }
 
   /** Returns the shards that answer queries. Their ranges partition the hash space. */

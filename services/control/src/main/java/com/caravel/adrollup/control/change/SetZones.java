@@ -1,12 +1,12 @@
 package com.caravel.adrollup.control.change;
 
 import com.caravel.adrollup.control.ClusterObservation;
-import java.util.List;
-import java.util.Map;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.model.topology.TopologyBuilder;
+import java.util.List;
+import java.util.Map;
 
 /** Records the zones in which central nodes already run. It moves no data. */
 public record SetZones(Map<String, String> zonesByNode) implements TopologyChange {
@@ -34,6 +34,7 @@ public record SetZones(Map<String, String> zonesByNode) implements TopologyChang
     return new Step.Done(
         shardIds.isEmpty()
             ? "Every shard has its replicas in three zones"
-            : "The zones are set. The replicas of shards %s are not yet in three zones".formatted(shardIds));
+            : "The zones are set. The replicas of shards %s are not yet in three zones"
+                .formatted(shardIds));
   }
 }

@@ -1,7 +1,5 @@
 package com.caravel.adrollup.control.change;
 
-import java.util.Comparator;
-
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.TopologyRules;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -15,6 +13,7 @@ import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.ShardState;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.model.topology.TopologyBuilder;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -69,9 +68,14 @@ public record SplitShard(int shardId, List<NodeSpec> nodes) implements TopologyC
     List<HashRange> ranges = parent.range().split(2);
     for (int index = 0; index < ranges.size(); index++) {
       List<NodeSpec> replicas =
-          nodes.subList(index * Topology.REPLICATION_FACTOR, (index + 1) * Topology.REPLICATION_FACTOR).stream()
- // All shards list their zones in one order, by which queries select replicas.
- .sorted(Comparator.comparingInt(node -> topology.getZones(parent).indexOf(node.zone()))).toList();
+          nodes
+              .subList(
+                  index * Topology.REPLICATION_FACTOR, (index + 1) * Topology.REPLICATION_FACTOR)
+              .stream()
+              // All shards list their zones in one order, by which queries select replicas.
+              .sorted(
+                  Comparator.comparingInt(node -> topology.getZones(parent).indexOf(node.zone())))
+              .toList();
       builder.putShard(
           new Shard(
               firstId + index,

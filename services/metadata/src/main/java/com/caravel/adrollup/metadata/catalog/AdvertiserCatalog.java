@@ -1,10 +1,9 @@
 package com.caravel.adrollup.metadata.catalog;
 
-import com.caravel.adrollup.metadata.DocumentSnapshot;
-import com.caravel.adrollup.metadata.Revision;
-
 import com.caravel.adrollup.metadata.DocumentId;
+import com.caravel.adrollup.metadata.DocumentSnapshot;
 import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.metadata.Revision;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
@@ -31,8 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class AdvertiserCatalog {
   public static final String DOCUMENT_KIND = "catalog";
 
-  private static final List<String> UPLOADED_KINDS = List.of(DOCUMENT_KIND, FormerCurrencies.DOCUMENT_KIND, FormerZones.DOCUMENT_KIND);
-private static final String DEFAULT_ZONE_ID = "UTC";
+  private static final List<String> UPLOADED_KINDS =
+      List.of(DOCUMENT_KIND, FormerCurrencies.DOCUMENT_KIND, FormerZones.DOCUMENT_KIND);
+  private static final String DEFAULT_ZONE_ID = "UTC";
 
   /** A longer name of an advertiser is read from its file each time. */
   private static final int MAX_CACHED_NAME_LENGTH = 100;
@@ -59,7 +59,7 @@ private static final String DEFAULT_ZONE_ID = "UTC";
   private final DocumentStore documents;
   private final Clock clock;
   private final long entryLimit;
-  
+
   private final Map<String, Summary> summariesById = new ConcurrentHashMap<>();
 
   public AdvertiserCatalog(DocumentStore documents, Clock clock) {
@@ -71,7 +71,7 @@ private static final String DEFAULT_ZONE_ID = "UTC";
 
   public AdvertiserCatalog(DocumentStore documents, Clock clock, long entryLimit) {
     this.entryLimit = entryLimit;
-    
+
     this.documents = documents;
     this.clock = clock;
   }
@@ -98,8 +98,8 @@ private static final String DEFAULT_ZONE_ID = "UTC";
   }
 
   /**
-   * Replaces the entries of the given advertisers, and leaves the others as they are. It commits all
-   * of them or none.
+   * Replaces the entries of the given advertisers, and leaves the others as they are. It commits
+   * all of them or none.
    *
    * @param rawFloorMs the raw floor, before which a change of time zone has no effect on rollups
    * @throws ServiceException {@code currency_changed} if an entry would change or remove a
@@ -108,38 +108,65 @@ private static final String DEFAULT_ZONE_ID = "UTC";
   public void putEntries(List<UploadedEntry> uploads, CurrencyChange change, long rawFloorMs)
       throws IOException, InterruptedException {
     Set<String> ids = new HashSet<>();
- for (UploadedEntry upload : uploads) { if (!ids.add(upload.getSummary().id())) {
- throw ServiceException.invalidRequest("duplicate_advertiser", "advertisers lists id=%s twice".formatted(upload.getSummary().id())); } }
+    for (UploadedEntry upload : uploads) {
+      if (!ids.add(upload.getSummary().id())) {
+        throw ServiceException.invalidRequest(
+            "duplicate_advertiser",
+            "advertisers lists id=%s twice".formatted(upload.getSummary().id()));
+      }
+    }
     DocumentSnapshot snapshot;
     do {
       snapshot = documents.readSnapshot();
-    } while (!documents.commitRevisions(snapshot, UPLOADED_KINDS, planUpload(snapshot, uploads, change, rawFloorMs)));
+    } while (!documents.commitRevisions(
+        snapshot, UPLOADED_KINDS, planUpload(snapshot, uploads, change, rawFloorMs)));
     // Reports read each node's own copy.
     var _ = documents.distributeWrites();
   }
 
-  private List<Revision> planUpload(DocumentSnapshot snapshot, List<UploadedEntry> uploads, CurrencyChange change, long rawFloorMs)
+  private List<Revision> planUpload(
+      DocumentSnapshot snapshot,
+      List<UploadedEntry> uploads,
+      CurrencyChange change,
+      long rawFloorMs)
       throws IOException, InterruptedException {
     List<AdvertiserEntry> entries = uploads.stream().map(UploadedEntry::getSummary).toList();
-    List<AdvertiserEntry> storedEntries = readSummaries(
-        entries.stream().map(entry -> snapshot.findRevision(DOCUMENT_KIND, entry.id())).filter(Objects::nonNull).toList(), _ -> true);
+    List<AdvertiserEntry> storedEntries =
+        readSummaries(
+            entries.stream()
+                .map(entry -> snapshot.findRevision(DOCUMENT_KIND, entry.id()))
+                .filter(Objects::nonNull)
+                .toList(),
+            _ -> true);
     long storedCount = snapshot.listIds(DOCUMENT_KIND).size();
     if (entries.size() > storedEntries.size()) {
       checkEntryCount(storedCount, storedCount + entries.size() - storedEntries.size());
     }
     // The time orders this upload after those of another lineage that the log has yet to import.
-    long version = UPLOADED_KINDS.stream().flatMap(kind -> snapshot.listIds(kind).stream())
+    long version =
+        UPLOADED_KINDS.stream()
+            .flatMap(kind -> snapshot.listIds(kind).stream())
             .mapToLong(id -> id.version() + 1)
             .reduce(clock.getWallTimeMs(), Math::max);
     List<Revision> revisions = new ArrayList<>();
     planFormerCurrencies(snapshot, entries, storedEntries, change)
-        .forEach((id, former) -> revisions.add(Revision.create(FormerCurrencies.DOCUMENT_KIND, id, version, Json.toBytes(former))));
+        .forEach(
+            (id, former) ->
+                revisions.add(
+                    Revision.create(
+                        FormerCurrencies.DOCUMENT_KIND, id, version, Json.toBytes(former))));
     if (rawFloorMs != RetentionSettings.NO_FLOOR) {
       planFormerZones(snapshot, entries, storedEntries, rawFloorMs)
-          .forEach((id, former) -> revisions.add(Revision.create(FormerZones.DOCUMENT_KIND, id, version, Json.toBytes(former))));
+          .forEach(
+              (id, former) ->
+                  revisions.add(
+                      Revision.create(
+                          FormerZones.DOCUMENT_KIND, id, version, Json.toBytes(former))));
     }
     for (UploadedEntry upload : uploads) {
-      revisions.add(Revision.create(DOCUMENT_KIND, upload.getSummary().id(), version, upload.encodeContent()));
+      revisions.add(
+          Revision.create(
+              DOCUMENT_KIND, upload.getSummary().id(), version, upload.encodeContent()));
     }
     return revisions;
   }
@@ -241,14 +268,19 @@ private static final String DEFAULT_ZONE_ID = "UTC";
     }
   }
 
-
   /** Returns the new history of each advertiser whose currency entries change or remove. */
-  private Map<String, FormerCurrencies> planFormerCurrencies(DocumentSnapshot snapshot, List<AdvertiserEntry> entries, List<AdvertiserEntry> storedEntries, CurrencyChange change)
+  private Map<String, FormerCurrencies> planFormerCurrencies(
+      DocumentSnapshot snapshot,
+      List<AdvertiserEntry> entries,
+      List<AdvertiserEntry> storedEntries,
+      CurrencyChange change)
       throws IOException, InterruptedException {
     Map<String, AdvertiserEntry> entriesById = new HashMap<>();
     entries.forEach(entry -> entriesById.put(entry.id(), entry));
     Map<Long, FormerCurrencies> storedFormer =
-        change instanceof CurrencyChange.From ? readFormerCurrencies(snapshot.listIds(FormerCurrencies.DOCUMENT_KIND)) : Map.of();
+        change instanceof CurrencyChange.From
+            ? readFormerCurrencies(snapshot.listIds(FormerCurrencies.DOCUMENT_KIND))
+            : Map.of();
     Map<String, FormerCurrencies> formerById = new HashMap<>();
     for (AdvertiserEntry stored : storedEntries) {
       String currency = Objects.requireNonNull(entriesById.get(stored.id())).currency();
@@ -298,7 +330,12 @@ private static final String DEFAULT_ZONE_ID = "UTC";
   }
 
   /** Returns the new history of each advertiser whose time zone entries change. */
-  private Map<String, FormerZones> planFormerZones(DocumentSnapshot snapshot, List<AdvertiserEntry> entries, List<AdvertiserEntry> storedEntries, long rawFloorMs) throws IOException {
+  private Map<String, FormerZones> planFormerZones(
+      DocumentSnapshot snapshot,
+      List<AdvertiserEntry> entries,
+      List<AdvertiserEntry> storedEntries,
+      long rawFloorMs)
+      throws IOException {
     Map<String, String> zonesById = new HashMap<>();
     storedEntries.forEach(stored -> zonesById.put(stored.id(), getZoneId(stored)));
     Map<String, FormerZones> formerById = new HashMap<>();
@@ -313,7 +350,6 @@ private static final String DEFAULT_ZONE_ID = "UTC";
     return formerById;
   }
 
-
   private static String getZoneId(AdvertiserEntry entry) {
     return Objects.requireNonNullElse(entry.timeZone(), DEFAULT_ZONE_ID);
   }
@@ -323,7 +359,6 @@ private static final String DEFAULT_ZONE_ID = "UTC";
         .findStoredRevision(DOCUMENT_KIND, id)
         .orElseThrow(() -> new IOException("This node has lost the entry of advertiser=" + id));
   }
-
 
   private InputStream openRevision(DocumentId revision) throws IOException, InterruptedException {
     InputStream content = documents.openLocalContent(revision);

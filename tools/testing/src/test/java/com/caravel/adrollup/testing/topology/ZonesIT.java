@@ -1,27 +1,31 @@
 package com.caravel.adrollup.testing.topology;
 
-import com.caravel.adrollup.client.ApiClient;
-import com.caravel.adrollup.client.ApiRequest;
-import java.util.ArrayList;
-import com.caravel.adrollup.cli.local.ClusterFile;
-import com.caravel.adrollup.testing.CommandRunner;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.time.LocalDate;
-import java.util.Map;
-import com.caravel.adrollup.model.topology.NodeRole;
-import java.nio.file.Path;
-import com.caravel.adrollup.transport.system.Poller;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-/** Billing on real processes while central nodes are stopped, and while a zone is cut off or lost. */
+import com.caravel.adrollup.cli.local.ClusterFile;
+import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.testing.CommandRunner;
+import com.caravel.adrollup.transport.system.Poller;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Billing on real processes while central nodes are stopped, and while a zone is cut off or lost.
+ */
 class ZonesIT {
   private static final String EVENTS =
       """
@@ -40,13 +44,17 @@ class ZonesIT {
   @Test
   void billingContinuesWithoutAZone() throws Exception {
     try (CommandRunner commands = new CommandRunner(root.resolve("cluster"))) {
-      commands.runSuccessfully("local", "up", "--sites", "us-east", "--shards", "2", "--zones", "x,y,z", "--detach");
+      commands.runSuccessfully(
+          "local", "up", "--sites", "us-east", "--shards", "2", "--zones", "x,y,z", "--detach");
       cluster = ClusterFile.read(root.resolve("cluster"));
-      assertThat(cluster.getNodes(NodeRole.CENTRAL)).extracting(ClusterFile.Node::zone).containsExactly("x", "y", "z", "x", "y", "z");
+      assertThat(cluster.getNodes(NodeRole.CENTRAL))
+          .extracting(ClusterFile.Node::zone)
+          .containsExactly("x", "y", "z", "x", "y", "z");
       for (String zone : List.of("x", "y", "z")) {
         commands.runSuccessfully("local", "link", "set", zone, "--latency", "40ms");
       }
-      commands.runSuccessfully("load", Files.writeString(root.resolve("events.csv"), EVENTS).toString());
+      commands.runSuccessfully(
+          "load", Files.writeString(root.resolve("events.csv"), EVENTS).toString());
       billNextDay("central-1", "all zones");
 
       // Two nodes in different zones, of which one is the first voter.
@@ -56,7 +64,8 @@ class ZonesIT {
 
       commands.runSuccessfully("local", "link", "cut", "x");
       billNextDay("central-5", "zone x cut off");
-      assertThatThrownBy(() -> sendRequest("central-4", ApiRequest.of("GET", "/v1/statements"), Duration.ZERO))
+      assertThatThrownBy(
+              () -> sendRequest("central-4", ApiRequest.of("GET", "/v1/statements"), Duration.ZERO))
           .hasMessageContaining("documents_unavailable");
       commands.runSuccessfully("local", "link", "heal", "x");
       assertListed("central-4");
@@ -79,8 +88,12 @@ class ZonesIT {
       }
       assertListed("central-5");
       assertThat(fetchVoterCount()).isEqualTo(3);
-      assertThat(commands.runSuccessfully("topology", "show")).contains("central:w").doesNotContain("central:y");
-      assertThat(statements.stream().flatMap(statement -> statement.findValuesAsText("cost_micros").stream()))
+      assertThat(commands.runSuccessfully("topology", "show"))
+          .contains("central:w")
+          .doesNotContain("central:y");
+      assertThat(
+              statements.stream()
+                  .flatMap(statement -> statement.findValuesAsText("cost_micros").stream()))
           .containsExactly("100", "200", "400", "800", "1600");
     }
   }
@@ -89,24 +102,36 @@ class ZonesIT {
   private void billNextDay(String nodeName, String situation) throws Exception {
     long startNanos = System.nanoTime();
     String name = "Day " + statements.size();
-    postJson(nodeName, "/v1/catalog", Map.of("advertisers", List.of(Map.of("id", "7", "name", name))));
-    String voidId = postJson(nodeName, "/v1/open-voids", Map.of("advertiser", 8, "from", "2026-03-01", "to", "2026-04-01")).get("id").asText();
-    sendRequest(nodeName, ApiRequest.of("DELETE", "/v1/open-voids/" + voidId), Duration.ofMinutes(2));
+    postJson(
+        nodeName, "/v1/catalog", Map.of("advertisers", List.of(Map.of("id", "7", "name", name))));
+    String voidId =
+        postJson(
+                nodeName,
+                "/v1/open-voids",
+                Map.of("advertiser", 8, "from", "2026-03-01", "to", "2026-04-01"))
+            .get("id")
+            .asText();
+    sendRequest(
+        nodeName, ApiRequest.of("DELETE", "/v1/open-voids/" + voidId), Duration.ofMinutes(2));
     long metadataNanos = System.nanoTime() - startNanos;
     LocalDate day = LocalDate.of(2026, 3, 1 + statements.size());
-    Map<String, String> period = new HashMap<>(Map.of("from", day.toString(), "to", day.plusDays(1).toString()));
+    Map<String, String> period =
+        new HashMap<>(Map.of("from", day.toString(), "to", day.plusDays(1).toString()));
     if (!statements.isEmpty()) {
       period.put("previous", statements.getLast().get("id").asText());
     }
     statements.add(postJson(nodeName, "/v1/statements", period));
-    System.out.printf("%s: catalog and void after %d ms, statement after %d ms%n", situation, metadataNanos / 1_000_000, (System.nanoTime() - startNanos) / 1_000_000);
+    System.out.printf(
+        "%s: catalog and void after %d ms, statement after %d ms%n",
+        situation, metadataNanos / 1_000_000, (System.nanoTime() - startNanos) / 1_000_000);
     assertListed(nodeName);
     assertThat(fetchJson(nodeName, "/v1/catalog/7").get("name").asText()).isEqualTo(name);
   }
 
   private void assertListed(String nodeName) throws Exception {
     assertThat(fetchJson(nodeName, "/v1/statements").findValuesAsText("id"))
-        .containsExactlyElementsOf(statements.stream().map(statement -> statement.get("id").asText()).toList());
+        .containsExactlyElementsOf(
+            statements.stream().map(statement -> statement.get("id").asText()).toList());
   }
 
   private int fetchVoterCount() throws IOException, InterruptedException {
@@ -119,17 +144,27 @@ class ZonesIT {
     process.onExit().join();
   }
 
-  private JsonNode fetchJson(String nodeName, String path) throws IOException, InterruptedException {
+  private JsonNode fetchJson(String nodeName, String path)
+      throws IOException, InterruptedException {
     return sendRequest(nodeName, ApiRequest.of("GET", path), Duration.ofMinutes(2));
   }
 
-  private JsonNode postJson(String nodeName, String path, Object body) throws IOException, InterruptedException {
-    return sendRequest(nodeName, ApiRequest.of("POST", path).withJsonBody(Json.MAPPER.valueToTree(body)), Duration.ofMinutes(2));
+  private JsonNode postJson(String nodeName, String path, Object body)
+      throws IOException, InterruptedException {
+    return sendRequest(
+        nodeName,
+        ApiRequest.of("POST", path).withJsonBody(Json.MAPPER.valueToTree(body)),
+        Duration.ofMinutes(2));
   }
 
-  private JsonNode sendRequest(String nodeName, ApiRequest request, Duration retryTimeout) throws IOException, InterruptedException {
+  private JsonNode sendRequest(String nodeName, ApiRequest request, Duration retryTimeout)
+      throws IOException, InterruptedException {
     try (ApiClient client =
-        new ApiClient(cluster.createConnection(node -> node.name().equals(nodeName), cluster.tokens().admin()), Duration.ofMinutes(1), retryTimeout)) {
+        new ApiClient(
+            cluster.createConnection(
+                node -> node.name().equals(nodeName), cluster.tokens().admin()),
+            Duration.ofMinutes(1),
+            retryTimeout)) {
       return client.sendRequest(request.asIdempotent()).parseJson();
     }
   }

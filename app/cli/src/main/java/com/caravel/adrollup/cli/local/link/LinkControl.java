@@ -1,7 +1,5 @@
 package com.caravel.adrollup.cli.local.link;
 
-import java.util.LinkedHashMap;
-
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
@@ -14,6 +12,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,8 +39,13 @@ public record LinkControl(Path configFile) {
     Map<String, String> addresses = new TreeMap<>();
     for (NodeSpec peer : topology.nodes()) {
       if (peer.role() != source.role() || !peer.zone().equals(source.zone())) {
-        ProxyConfig.Route route = routes.computeIfAbsent(describeRoute(topology, source, peer), key -> key.withListenPort(portAllocator.getAsInt()));
-        addresses.put(peer.name(), InetAddress.getLoopbackAddress().getHostAddress() + ':' + route.listenPort());
+        ProxyConfig.Route route =
+            routes.computeIfAbsent(
+                describeRoute(topology, source, peer),
+                key -> key.withListenPort(portAllocator.getAsInt()));
+        addresses.put(
+            peer.name(),
+            InetAddress.getLoopbackAddress().getHostAddress() + ':' + route.listenPort());
       } else if (!peer.zone().isEmpty()) {
         // In a running node, this replaces the route to a peer that has moved into its zone.
         addresses.put(peer.name(), peer.rpcAddress());
@@ -71,7 +75,9 @@ public record LinkControl(Path configFile) {
     return ProxyConfig.read(configFile).getConditions(linkName);
   }
 
-  /** Changes the link of a site or zone. The change is in effect on return, and outlasts restarts. */
+  /**
+   * Changes the link of a site or zone. The change is in effect on return, and outlasts restarts.
+   */
   public void updateConditions(String linkName, UnaryOperator<LinkConditions> change)
       throws IOException {
     FileLocks.runExclusively(
@@ -79,7 +85,9 @@ public record LinkControl(Path configFile) {
         () -> {
           ProxyConfig config = ProxyConfig.read(configFile);
           if (!config.listLinkNames().contains(linkName)) {
- throw new IllegalArgumentException("The cluster has no site or zone '%s'. It has %s".formatted(linkName, config.listLinkNames()));
+            throw new IllegalArgumentException(
+                "The cluster has no site or zone '%s'. It has %s"
+                    .formatted(linkName, config.listLinkNames()));
           }
           Map<String, LinkConditions> conditions = new TreeMap<>(config.conditionsBySite());
           conditions.put(linkName, change.apply(config.getConditions(linkName)));
@@ -100,11 +108,14 @@ public record LinkControl(Path configFile) {
     }
   }
 
-  private static ProxyConfig.Route describeRoute(Topology topology, NodeSpec source, NodeSpec target) {
+  private static ProxyConfig.Route describeRoute(
+      Topology topology, NodeSpec source, NodeSpec target) {
     NodeSpec siteNode = source.role() == NodeRole.SITE ? source : target;
-    return new ProxyConfig.Route(0,
+    return new ProxyConfig.Route(
+        0,
         siteNode.role() == NodeRole.SITE ? topology.getGroupOfNode(siteNode.name()).site() : null,
-        target.rpcAddress(), target.role(),
+        target.rpcAddress(),
+        target.role(),
         source.zone().isEmpty() ? null : source.zone(),
         target.zone().isEmpty() ? null : target.zone());
   }

@@ -1,9 +1,11 @@
 package com.caravel.adrollup.cli.local.link;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** One direction of the link of a site or zone, whose connections share its bandwidth. Thread-safe. */
+/**
+ * One direction of the link of a site or zone, whose connections share its bandwidth. Thread-safe.
+ */
 final class LinkDirection {
   // Unused bandwidth carries over for this long, which compensates for late wake-ups.
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);

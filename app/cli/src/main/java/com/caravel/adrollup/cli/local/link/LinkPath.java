@@ -1,13 +1,13 @@
 package com.caravel.adrollup.cli.local.link;
 
-import java.util.Arrays;
-import java.util.concurrent.BlockingQueue;
-import java.nio.ByteBuffer;
 import java.io.IOException;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
@@ -35,7 +35,9 @@ record LinkPath(List<LinkDirection> links, List<LinkDirection> countingLinks) {
     Thread reader = Thread.startVirtualThread(() -> readChunks(source, chunks, window));
     try (source;
         target) {
-      for (Chunk chunk = takeArrivedChunk(chunks); chunk.bytes().hasRemaining(); chunk = takeArrivedChunk(chunks)) {
+      for (Chunk chunk = takeArrivedChunk(chunks);
+          chunk.bytes().hasRemaining();
+          chunk = takeArrivedChunk(chunks)) {
         int length = chunk.bytes().remaining();
         target.getOutputStream().write(chunk.bytes().array());
         countingLinks.forEach(link -> link.addBytes(length));
@@ -74,11 +76,15 @@ record LinkPath(List<LinkDirection> links, List<LinkDirection> countingLinks) {
   }
 
   private int getChunkBytes() {
-    return findMaximum(link -> link.getConditions().bytesPerSecond()) == 0 ? MAX_CHUNK_BYTES : LIMITED_CHUNK_BYTES;
+    return findMaximum(link -> link.getConditions().bytesPerSecond()) == 0
+        ? MAX_CHUNK_BYTES
+        : LIMITED_CHUNK_BYTES;
   }
 
   private long getArrivalNanos() {
-    return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(findMaximum(link -> link.getConditions().roundTripMs())) / 2;
+    return System.nanoTime()
+        + TimeUnit.MILLISECONDS.toNanos(findMaximum(link -> link.getConditions().roundTripMs()))
+            / 2;
   }
 
   private long reserveBandwidth(int length) {

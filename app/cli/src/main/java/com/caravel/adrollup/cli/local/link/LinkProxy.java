@@ -1,9 +1,5 @@
 package com.caravel.adrollup.cli.local.link;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.transport.netty.Addresses;
 import java.io.IOException;
@@ -12,11 +8,14 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -40,8 +39,11 @@ public final class LinkProxy implements Callable<Integer> {
         try (connection) {
           reloadConfig();
           Map<String, Long> bytesByLink = new TreeMap<>();
- linksByName.forEach((name, link) -> bytesByLink.put(name, link.outbound().getByteCount() + link.inbound().getByteCount()));
- connection.getOutputStream().write(Json.toBytes(bytesByLink));
+          linksByName.forEach(
+              (name, link) ->
+                  bytesByLink.put(
+                      name, link.outbound().getByteCount() + link.inbound().getByteCount()));
+          connection.getOutputStream().write(Json.toBytes(bytesByLink));
         } catch (IOException e) {
           System.err.println("Cannot serve a control request: " + e);
         }
@@ -53,32 +55,42 @@ public final class LinkProxy implements Callable<Integer> {
   private ProxyConfig reloadConfig() throws IOException {
     ProxyConfig config = ProxyConfig.read(configFile);
     for (String name : config.listLinkNames()) {
- Link link = linksByName.computeIfAbsent(name, _ -> new Link(new LinkDirection(), new LinkDirection()));
- link.outbound().setConditions(config.getConditions(name));
- link.inbound().setConditions(config.getConditions(name));
- }
- for (ProxyConfig.Route route : config.routes()) { if (!openRoutes.contains(route)) {
+      Link link =
+          linksByName.computeIfAbsent(
+              name, _ -> new Link(new LinkDirection(), new LinkDirection()));
+      link.outbound().setConditions(config.getConditions(name));
+      link.inbound().setConditions(config.getConditions(name));
+    }
+    for (ProxyConfig.Route route : config.routes()) {
+      if (!openRoutes.contains(route)) {
         ServerSocket listener = openListener(route.listenPort());
         openRoutes.add(route);
         LinkPath forward = createPath(route, route.findSourceLink(), route.findTargetLink());
- LinkPath backward = createPath(route, route.findTargetLink(), route.findSourceLink());
- Thread.startVirtualThread(() -> acceptConnections(listener, route, forward, backward)); } } return config; }
+        LinkPath backward = createPath(route, route.findTargetLink(), route.findSourceLink());
+        Thread.startVirtualThread(() -> acceptConnections(listener, route, forward, backward));
+      }
+    }
+    return config;
+  }
 
-  private LinkPath createPath(ProxyConfig.Route route, @Nullable String senderLink, @Nullable String receiverLink) {
+  private LinkPath createPath(
+      ProxyConfig.Route route, @Nullable String senderLink, @Nullable String receiverLink) {
     List<LinkDirection> directions = new ArrayList<>();
     List<LinkDirection> countingDirections = new ArrayList<>();
-    linksByName.forEach((name, link) -> {
-      if (name.equals(senderLink) || name.equals(receiverLink)) {
-        directions.add(name.equals(senderLink) ? link.outbound() : link.inbound());
-        if (route.site() == null || name.equals(route.site())) {
-          countingDirections.add(directions.getLast());
-        }
-      }
-    });
+    linksByName.forEach(
+        (name, link) -> {
+          if (name.equals(senderLink) || name.equals(receiverLink)) {
+            directions.add(name.equals(senderLink) ? link.outbound() : link.inbound());
+            if (route.site() == null || name.equals(route.site())) {
+              countingDirections.add(directions.getLast());
+            }
+          }
+        });
     return new LinkPath(directions, countingDirections);
   }
 
-  private static void acceptConnections(ServerSocket listener, ProxyConfig.Route route, LinkPath forward, LinkPath backward) {
+  private static void acceptConnections(
+      ServerSocket listener, ProxyConfig.Route route, LinkPath forward, LinkPath backward) {
     try (listener) {
       while (!listener.isClosed()) {
         Socket client = listener.accept();
@@ -89,7 +101,8 @@ public final class LinkProxy implements Callable<Integer> {
     }
   }
 
-  private static void forwardConnection(Socket client, ProxyConfig.Route route, LinkPath forward, LinkPath backward) {
+  private static void forwardConnection(
+      Socket client, ProxyConfig.Route route, LinkPath forward, LinkPath backward) {
     try (client;
         Socket target = new Socket()) {
       if (!forward.isCut()) {

@@ -1,17 +1,16 @@
 package com.caravel.adrollup.cli.local.link;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.stream.Stream;
-
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration file of the link proxy.
@@ -27,7 +26,13 @@ record ProxyConfig(
    * @param site that of the source or the target, unless both are central nodes
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  record Route(int listenPort, @Nullable String site, String targetAddress, NodeRole targetRole, @Nullable String sourceZone, @Nullable String targetZone) {
+  record Route(
+      int listenPort,
+      @Nullable String site,
+      String targetAddress,
+      NodeRole targetRole,
+      @Nullable String sourceZone,
+      @Nullable String targetZone) {
     @Nullable String findSourceLink() {
       return site != null && targetRole == NodeRole.CENTRAL ? site : sourceZone;
     }
@@ -46,10 +51,15 @@ record ProxyConfig(
   }
 
   /** Returns the sites and zones that have a link. */
- List<String> listLinkNames() {
- return routes.stream().flatMap(route -> Stream.of(route.findSourceLink(), route.findTargetLink())).filter(Objects::nonNull).distinct().toList();
- }
+  List<String> listLinkNames() {
+    return routes.stream()
+        .flatMap(route -> Stream.of(route.findSourceLink(), route.findTargetLink()))
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
+  }
 
- LinkConditions getConditions(String linkName) { return conditionsBySite.getOrDefault(linkName, LinkConditions.UNRESTRICTED);
+  LinkConditions getConditions(String linkName) {
+    return conditionsBySite.getOrDefault(linkName, LinkConditions.UNRESTRICTED);
   }
 }

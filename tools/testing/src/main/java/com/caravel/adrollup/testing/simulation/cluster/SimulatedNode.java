@@ -1,10 +1,8 @@
 package com.caravel.adrollup.testing.simulation.cluster;
 
-import java.io.IOException;
-import com.caravel.adrollup.metadata.MetadataLog;
-
 import com.caravel.adrollup.control.TopologyService;
 import com.caravel.adrollup.log.SiteLog;
+import com.caravel.adrollup.metadata.MetadataLog;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Topology;
@@ -13,6 +11,7 @@ import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.ObjectStorage;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +86,8 @@ public final class SimulatedNode {
       }
       metadataLog.start();
       central = new CentralProcess(environment, archive);
-      topologyService = new TopologyService(environment, central.getMirror().getDiskRegistry(), metadataLog);
+      topologyService =
+          new TopologyService(environment, central.getMirror().getDiskRegistry(), metadataLog);
       environment.loop().haltOnFailure(topologyService.start());
     }
   }

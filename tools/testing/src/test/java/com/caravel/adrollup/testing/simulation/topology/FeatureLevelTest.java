@@ -1,8 +1,5 @@
 package com.caravel.adrollup.testing.simulation.topology;
 
-import com.caravel.adrollup.metadata.MetadataLog;
-import java.io.UncheckedIOException;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +10,7 @@ import com.caravel.adrollup.control.change.RaiseFeatureLevel;
 import com.caravel.adrollup.control.change.RecordRetiredNodes;
 import com.caravel.adrollup.control.change.RecoverGroup;
 import com.caravel.adrollup.control.change.Step;
+import com.caravel.adrollup.metadata.MetadataLog;
 import com.caravel.adrollup.mirror.DiskRegistry;
 import com.caravel.adrollup.model.Build;
 import com.caravel.adrollup.model.Json;
@@ -35,6 +33,7 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.StateFile;
 import com.caravel.adrollup.transport.TopologyStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -56,8 +55,7 @@ class FeatureLevelTest {
 
   @Test
   void raisesTheLevelOnlyWhenEveryNodeSupportsIt() {
-    ClusterObservation observation =
-        simulation.await(createService(node).observeCluster());
+    ClusterObservation observation = simulation.await(createService(node).observeCluster());
     Map<String, Build> builds = new TreeMap<>();
     LEVEL_1.nodes().forEach(spec -> builds.put(spec.name(), Build.CURRENT));
     Step.Publish step = (Step.Publish) new RaiseFeatureLevel(3, builds).planStep(observation);
@@ -109,10 +107,7 @@ class FeatureLevelTest {
     Topology zoned =
         new TopologyBuilder(LEVEL_1).putNode(LEVEL_1.getNode("central-1").withZone("a")).build();
 
-    assertThatThrownBy(
-            () ->
-                simulation.await(
-                    createService(node).publishTopology(zoned, true)))
+    assertThatThrownBy(() -> simulation.await(createService(node).publishTopology(zoned, true)))
         .hasMessageContaining("zone=a needs feature_level=3");
   }
 
@@ -173,8 +168,12 @@ class FeatureLevelTest {
     return Settings.DEFAULTS.with(FeatureLevel.SETTING.key(), Integer.toString(level));
   }
 
-private static TopologyService createService(NodeEnvironment environment) {
- try { return new TopologyService(environment, new DiskRegistry(environment), new MetadataLog(environment, () -> {})); }
- catch (IOException e) { throw new UncheckedIOException(e); }
-}
+  private static TopologyService createService(NodeEnvironment environment) {
+    try {
+      return new TopologyService(
+          environment, new DiskRegistry(environment), new MetadataLog(environment, () -> {}));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 }

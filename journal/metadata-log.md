@@ -1,0 +1,54 @@
+# The metadata log
+
+## Problem
+
+Metadata was replicated in four ways. Documents were confirmed on any two nodes, so a complete listing needed all central nodes but one: two stopped nodes of 48 stopped
+statements, catalog uploads and open voids, and so did any restart while one node was down. The ledger ran Paxos on top of those documents, with a fence that repeated its last
+entry; uploads ordered themselves by claims and polling; the topology had a second Paxos instance.
+
+## Options
+
+| Condition | MicroRaft | The project's Paxos, extended |
+|---|---|---|
+| A voter returns with an old or empty disk under its name | Raft assumes stable storage. Every start would have to remove the member and add it again. That needs a majority, which a restart of all nodes lacks. | Already handled: a started acceptor merges its peers' states first |
+| Only `NodeEnvironment` | `RaftStore` is synchronous (`flush()` blocks the Raft thread), so it needs a thread beside the event loop | Yes |
+| Entries of tens of MB | Entries and snapshot chunks are objects on the heap | By reference, copied in blocks |
+| 45 further nodes with a copy | Followers of one leader | Pull from any node |
+| Takeovers merge two histories | Outside the library | The state is a set of revisions that merge |
+
+MicroRaft was judged from its storage interface, and not built. The first row decided: the recovery rule would be our own code inside an algorithm that we do not control.
+
+Five voters were rejected. The guarantees allow one damaged disk in *each* shard, so five voters from two shards could forget in pairs, and would need a quorum of four.
+Two stopped voters are also two replicas of one shard, without which no statement is checked.
+
+## Design
+
+**The value that Paxos chooses is the whole state:** a list of immutable segments. There is no separate snapshot, log truncation or snapshot transfer, and catch-up, repair and
+the acceptance of a large entry are one operation: copy the missing segments. The highest revision of a document wins, so the order of segments is irrelevant, a repeated write is
+harmless, and the backups' format did not change.
+
+**No elected leader.** Clients send changes to the first voter that answers, which batches them. An entry takes prepare, two accepts and a notification. A stable leader could skip the
+first, but statements are rare, and there is no election timeout to wait for after a failure.
+
+### Why it is safe
+
+1. Entry i+1 is a single-decree Paxos instance among the voters that entry i names.
+2. An acceptor stores an entry's segments before it accepts it.
+3. A vote counts only if that process has merged the state of every other voter of the instance since it started. A round counts only acceptors that answer all three requests from one
+   process. So two of them held the entry at once, and one that forgets gets it back from the other.
+4. A read that finds no accepted entry beyond a head, on a quorum of that head's voters whose votes count, proves that head current. Otherwise it has the next index decided first.
+5. Every entry records the proposer's topology version, and a read under a newer version adds an entry first. An append is conditional on that version, which is the deletion's fence.
+6. A topology that removes voters is refused until the voters have moved. So a quorum of the new ones accepts it, and has all segments.
+7. Compactions exclude each other. Otherwise two of them could each drop one of two equal revisions.
+
+### Suspension
+
+With rule 3, a lost zone and one later restart would stop billing until an operator acts. No rule for recovery alone can fix that: the restarted voter and the lost one may have
+been the only holders of an entry. So the two remaining voters remove the third after 15 s. Both then hold every entry, and need only each other.
+The cost: if the suspended voter returns after a second has failed, there is no quorum. Without suspension there would be one only if it had not restarted.
+
+### Wrong first ideas
+
+- A flag "has caught up" for each process. A voter could catch up with the voters of entry i while entry i+1, unknown to them as committed, had changed the voters. The set of merged peers is now checked against each instance.
+- A migration by one node's listing. It would have made topology changes wait for all nodes but one, so two dead nodes could never be replaced. Each node now imports its own files, and only reads wait.
+- Merging a late node's ledger entries like other revisions. An unconfirmed entry could then replace a confirmed one with the same number.
