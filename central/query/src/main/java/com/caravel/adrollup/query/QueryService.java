@@ -29,6 +29,7 @@ import com.caravel.adrollup.query.session.ShardOperation;
 import com.caravel.adrollup.query.settings.QuerySettings;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The query service of a central node: it coordinates queries over all shards, and serves its own
@@ -54,6 +56,9 @@ public final class QueryService {
   private final ReportComposer composer;
 
   private volatile Supplier<SourcePlanner> servingPlannerFactory;
+
+  /** Confined to the event loop. */
+  private @Nullable CompletableFuture<Integer> warmup;
 
   /**
    * Creates the service of a node, within its memory budget.
@@ -217,9 +222,23 @@ public final class QueryService {
    */
   public CompletableFuture<Integer> warmUpEngine() {
     return CompletableFuture.runAsync(() -> sessions.setWarmingUp(true), loop)
-        .thenComposeAsync(
-            _ -> QueryWarmup.runQueries(environment, getEngine(), snapshotSupplier), loop)
+        .thenCompose(_ -> warmUpEngineOnce())
         .whenCompleteAsync((_, _) -> sessions.setWarmingUp(false), loop);
+  }
+
+  /**
+   * Runs the reports of {@link #warmUpEngine}, unless it has, and without turning coordinators
+   * away. A node that started empty had nothing to run them on.
+   */
+  public CompletableFuture<Integer> warmUpEngineOnce() {
+    return Futures.composeOn(
+        loop,
+        () -> {
+          if (warmup == null) {
+            warmup = QueryWarmup.runQueries(environment, getEngine(), snapshotSupplier);
+          }
+          return warmup;
+        });
   }
 
   public NodeEnvironment getEnvironment() {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /**
  * Runs typical reports on the local replica, one at a time, so that the JVM loads and compiles the
@@ -26,23 +27,11 @@ import java.util.function.Supplier;
  * Confined to the event loop.
  */
 final class QueryWarmup {
-  private static final long MAX_DURATION_MS = 15_000;
-  private static final int MAX_QUERY_COUNT = 2_000;
   private static final long MAX_QUERY_CPU_NANOS = 100_000_000;
   private static final int ADVERTISER_COUNT = 50;
   private static final long MIN_SEARCH_RANGE_MS = 500;
-  private static final List<Integer> ROW_LIMITS = List.of(20, 1_000);
-  private static final List<String> TIME_ZONES = List.of("UTC", "America/New_York", "Asia/Kolkata");
   private static final List<Duration> RANGES =
       List.of(Duration.ofSeconds(30), Duration.ofHours(1), Duration.ofDays(1), Duration.ofDays(30));
-  private static final List<String> FIRST_KEYS = List.of("hour", "day", "campaign", "device");
-  private static final List<String> SECOND_KEYS = List.of("creative", "publisher", "country", "os");
-  private static final List<String> FILTERS =
-      List.of(
-          "",
-          "",
-          "{\"dimension\": \"country\", \"op\": \"in\", \"values\": [\"US\"]}",
-          "{\"dimension\": \"country\", \"op\": \"not_in\", \"values\": [\"US\"]}");
 
   private final NodeEnvironment environment;
   private final ShardEngine engine;
@@ -61,7 +50,7 @@ final class QueryWarmup {
     this.environment = environment;
     this.engine = engine;
     this.snapshotSupplier = snapshotSupplier;
-    deadlineMs = environment.clock().getMonotonicMs() + MAX_DURATION_MS;
+    deadlineMs = environment.clock().getMonotonicMs() + WarmupQueries.MAX_DURATION_MS;
   }
 
   /** Completes with the number of queries that ran, or fails with the first that failed. */
@@ -76,7 +65,7 @@ final class QueryWarmup {
     long rangeMs =
         advertisers.isEmpty()
             ? Math.min(2 * emptyRangeMs + MIN_SEARCH_RANGE_MS, (emptyRangeMs + costlyRangeMs) / 2)
-            : selectRandomElement(RANGES).toMillis();
+            : WarmupQueries.drawElement(RANGES, environment.random()).toMillis();
     ReportQuery query = createQuery(Math.max(1, rangeMs));
     StoreSnapshot snapshot = snapshotSupplier.get();
     return Futures.invokeSafely(() -> executeIfCheap(query, snapshot))
@@ -87,7 +76,7 @@ final class QueryWarmup {
               if (advertisers.isEmpty()) {
                 recordAdvertisers(rangeMs, result);
               }
-              return ++queryCount < MAX_QUERY_COUNT
+              return ++queryCount < WarmupQueries.MAX_QUERY_COUNT
                   && environment.clock().getMonotonicMs() < deadlineMs;
             });
   }
@@ -127,7 +116,7 @@ final class QueryWarmup {
     Cancellation cancellation = new Cancellation();
     return engine.gatherReport(
         new Subquery(query),
-        ROW_LIMITS.getLast(),
+        WarmupQueries.MAX_ROW_COUNT,
         Math.min(2, environment.topology().getActiveShards().size()),
         (_, selection) ->
             engine
@@ -153,26 +142,8 @@ final class QueryWarmup {
       """
               .formatted(fromMs, toMs, ADVERTISER_COUNT));
     }
-    String keys = selectRandomElement(FIRST_KEYS);
-    if (environment.random().nextBoolean()) {
-      keys += "\", \"" + selectRandomElement(SECOND_KEYS);
-    }
-    return ReportQueryParser.parseQuery(
-        """
-      {"from": %s, "to": %s, "limit": %s, "advertiser": %s, "group_by": ["%s"], "filters": [%s],
-       "time_zone": "%s", "order_by": [{"field": "cost_micros", "direction": "desc"}]}
-      """
-            .formatted(
-                fromMs,
-                toMs,
-                selectRandomElement(ROW_LIMITS),
-                selectRandomElement(advertisers),
-                keys,
-                selectRandomElement(FILTERS),
-                selectRandomElement(TIME_ZONES)));
-  }
-
-  private <T> T selectRandomElement(List<T> elements) {
-    return elements.get(environment.random().nextInt(elements.size()));
+    RandomGenerator random = environment.random();
+    return WarmupQueries.drawQuery(
+        random, WarmupQueries.drawElement(advertisers, random), fromMs, toMs);
   }
 }

@@ -9,6 +9,7 @@ import com.caravel.adrollup.serving.routing.TableRouter;
 import com.caravel.adrollup.serving.shard.SealExporter;
 import com.caravel.adrollup.serving.shard.SealIndex;
 import com.caravel.adrollup.store.StoreSettings;
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -65,6 +66,11 @@ public final class ServingService {
                   maintainer.applySettings();
                   environment.loop().execute(this::runRound);
                 });
+  }
+
+  /** Runs reports on this node's tables for some seconds, and completes with their number. */
+  public CompletableFuture<Integer> warmUpScans() {
+    return Futures.composeOn(environment.loop(), router::warmUpScans);
   }
 
   public CompletableFuture<ServingStatus> fetchStatus() {

@@ -443,6 +443,15 @@ class ServingLifecycleTest {
   }
 
   @Test
+  void warmUpScansTheTablesOfItsNode() {
+    cluster.waitForTables();
+    ServingService holder = cluster.getNode(listHolders(SMALL).getFirst()).serving();
+
+    assertThat(cluster.simulation.await(holder.warmUpScans())).isGreaterThan(100);
+    assertThat(countServingRows(COORDINATOR, SMALL)).isPositive();
+  }
+
+  @Test
   void smallDaysStayOnTheShards() {
     cluster.waitForTables();
 

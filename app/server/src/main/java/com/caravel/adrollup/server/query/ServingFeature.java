@@ -10,10 +10,19 @@ import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.serving.ServingService;
 import com.caravel.adrollup.serving.ServingStatus;
 import com.caravel.adrollup.serving.placement.ServingSettings;
+import com.caravel.adrollup.transport.EventLoop;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serving tables on central nodes. Needs the components QueryService and Replica. */
 public final class ServingFeature implements Feature {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServingFeature.class);
+  private static final long WARM_UP_POLL_INTERVAL_MS = 2_000;
+
+  /** Smaller tables are scanned quickly even by the interpreter. */
+  private static final long MIN_WARM_UP_TABLE_BYTES = 32 << 20;
+
   @Override
   public List<Setting<?>> getSettings() {
     return ServingSettings.ALL;
@@ -29,6 +38,35 @@ public final class ServingFeature implements Feature {
             node.getComponent(QueryService.class), node.getComponent(Replica.class)::getStoreBytes);
     node.getMetrics().addSource(sink -> addMetrics(service.fetchStatus().join(), sink));
     service.start();
+    scheduleWarmUp(node.getComponent(QueryService.class), service);
+  }
+
+  /** Warms the scans up once the node has tables, and the engine too if it started empty. */
+  private static void scheduleWarmUp(QueryService queries, ServingService service) {
+    EventLoop loop = queries.getEnvironment().loop();
+    loop.schedule(
+        WARM_UP_POLL_INTERVAL_MS,
+        () ->
+            loop.haltOnFailure(
+                service
+                    .fetchStatus()
+                    .thenAccept(
+                        status -> {
+                          if (status.tableCount() == 0
+                              || status.tableBytes() < MIN_WARM_UP_TABLE_BYTES) {
+                            scheduleWarmUp(queries, service);
+                          } else {
+                            runWarmUp(queries, service);
+                          }
+                        })));
+  }
+
+  private static void runWarmUp(QueryService queries, ServingService service) {
+    var _ =
+        service
+            .warmUpScans()
+            .thenAccept(count -> LOGGER.info("The tables' warm-up ended after {} queries", count))
+            .thenCompose(_ -> queries.warmUpEngineOnce());
   }
 
   private static void addMetrics(ServingStatus status, MetricSink sink) {
@@ -57,9 +95,9 @@ public final class ServingFeature implements Feature {
         "Attempts of reports that could not use a serving table, and started again.",
         status.routing().restartCount());
     sink.addCounter(
-        "adrollup_serving_queries_total",
-        "Queries that this node has planned with serving tables.",
-        status.routing().reportCount());
+        "adrollup_serving_scans_total",
+        "Scans of reports that have read this node's serving tables.",
+        status.routing().scanCount());
     sink.addCounter(
         "adrollup_serving_sent_chunks_total",
         "Chunks of groups that this node has sent to the nodes that finish them.",

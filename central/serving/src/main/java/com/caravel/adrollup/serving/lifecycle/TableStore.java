@@ -103,6 +103,10 @@ public final class TableStore {
         .map(TableChain::listTables);
   }
 
+  public List<StoredTable> listVerifiedTables() {
+    return List.copyOf(verifiedByKey.values());
+  }
+
   public @Nullable StoredTable findVerified(TableKey key) {
     return verifiedByKey.get(key);
   }

@@ -22,7 +22,6 @@ final class RoutingState {
 
   private final SequencedMap<String, Long> failureTimesByNode = new LinkedHashMap<>();
 
-  private long reportCount;
   private long restartCount;
 
   RoutingState(Clock clock) {
@@ -32,14 +31,6 @@ final class RoutingState {
   /** Returns how often a report has started again because it could not use a table. */
   long getRestartCount() {
     return restartCount;
-  }
-
-  long getReportCount() {
-    return reportCount;
-  }
-
-  void countReport() {
-    reportCount++;
   }
 
   void countRestart() {

@@ -59,7 +59,6 @@ final class ServingPlanner implements SourcePlanner {
 
   /** No holder is called before every shard's snapshot has said what it leaves to the tables. */
   private CompletableFuture<GroupSources> confirmPlan(TablePlan plan, ReportRoute route) {
-    context.state().countReport();
     ShardRequest<ConfirmOperation.Parameters> request =
         plan.createFirstRequest(
             context.getLimits(), context.getMaxDeltaRowCount(), route.session().getShardCount());

@@ -147,7 +147,7 @@ final class ServingSources implements GroupSources {
   private void addSlots(LayerScanner scanner) {
     if (scanner.layer.isPartitioned()
         && scanner.layer.hasDisjointGroups(plan.query)
-        && plan.isSimple()) {
+        && plan.isSimple) {
       sources.add(new DisjointSlots(route, scanner, plan.query)::fetchUnion);
       return;
     }

@@ -31,7 +31,11 @@ final class TablePlan {
   /** The query with the partition key as a further key, if a layer needs one. Deltas have it. */
   final ReportQuery keyedQuery;
 
+  /** Whether the query probably reads few rows, so that repeating a scan costs little. */
+  final boolean isSimple;
+
   TablePlan(ReportQuery query, List<TableLayer> layers) {
+    isSimple = FlowKeys.isSimpleFlow(FlowKeys.getFlowKey(query));
     this.query = query;
     this.layers = layers;
     List<GroupKey> keys = new ArrayList<>(query.groupBy());
@@ -84,7 +88,7 @@ final class TablePlan {
         keyCount = keyedQuery.groupBy().size();
       }
       selection = all.selectAllGroups(maxRowCount, List.of());
-      if (!isSimple() || !TableSlot.fitsSummary(query)) {
+      if (!isSimple || !TableSlot.fitsSummary(query)) {
         selection = selection.toProbe();
       }
     }
@@ -92,10 +96,5 @@ final class TablePlan {
         keyedQuery,
         new ConfirmOperation.Parameters(
             listSpansByLayer(), Math.ceilDiv(maxDeltaRowCount, shardCount), keyCount, selection));
-  }
-
-  /** Returns whether the query probably reads few rows, so that repeating a scan costs little. */
-  boolean isSimple() {
-    return FlowKeys.isSimpleFlow(FlowKeys.getFlowKey(query));
   }
 }

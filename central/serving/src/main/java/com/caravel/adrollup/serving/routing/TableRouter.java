@@ -4,8 +4,12 @@ import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.serving.exchange.ChunkStore;
 import com.caravel.adrollup.serving.lifecycle.LayoutCatalog;
 import com.caravel.adrollup.serving.lifecycle.TableStore;
+import com.caravel.adrollup.serving.scan.TableEngine;
+import com.caravel.adrollup.serving.scan.TableScanner;
 import com.caravel.adrollup.serving.shard.SealIndex;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Lets a node's reports read tables, and serves its own tables and uncovered rows to the reports of
@@ -13,6 +17,9 @@ import com.caravel.adrollup.transport.NodeEnvironment;
  */
 public final class TableRouter {
   private final RoutingContext context;
+  private final TableStore store;
+  private final TableScanner scanner;
+  private final TableServer server;
 
   /** Registers the node's endpoints and operations. */
   public TableRouter(
@@ -30,15 +37,26 @@ public final class TableRouter {
             new ConfirmOperation(queries, index),
             new PartOperation(queries, index, chunks));
     chunks.registerEndpoints();
-    new TableServer(queries, store, chunks).registerEndpoints();
+    this.store = store;
+    scanner =
+        new TableEngine(
+            queries.getEngine().getResources(),
+            environment.loop().getParallelism(WorkerPool.QUERY));
+    server = new TableServer(queries, store, scanner, chunks);
+    server.registerEndpoints();
     queries.registerOperation(context.confirmOperation());
     queries.registerOperation(context.partOperation());
     queries.setServingPlannerFactory(() -> new ServingPlanner(context));
   }
 
+  /** Runs reports on this node's tables for some seconds, and completes with their number. */
+  public CompletableFuture<Integer> warmUpScans() {
+    return TableWarmup.runQueries(context, store, scanner);
+  }
+
   public RoutingStatus getStatus() {
     return new RoutingStatus(
-        context.state().getReportCount(),
+        server.getScanCount(),
         context.state().getRestartCount(),
         context.chunks().getSentChunkCount(),
         context.chunks().getOutputCount());

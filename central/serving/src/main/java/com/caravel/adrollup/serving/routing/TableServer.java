@@ -19,7 +19,6 @@ import com.caravel.adrollup.serving.routing.TableProtocol.ScanParameters;
 import com.caravel.adrollup.serving.routing.TableProtocol.ScanResponse;
 import com.caravel.adrollup.serving.routing.TableProtocol.ScanState;
 import com.caravel.adrollup.serving.routing.TableProtocol.TableScan;
-import com.caravel.adrollup.serving.scan.TableEngine;
 import com.caravel.adrollup.serving.scan.TableScanner;
 import com.caravel.adrollup.serving.shard.TableSpan;
 import com.caravel.adrollup.serving.table.CorruptTableException;
@@ -58,16 +57,14 @@ final class TableServer {
   private final ChunkStore chunks;
   private final TableScanner scanner;
   private final Map<ScanId, RunningScan> scansById = new HashMap<>();
+  private long scanCount;
 
-  TableServer(QueryService queries, TableStore store, ChunkStore chunks) {
+  TableServer(QueryService queries, TableStore store, TableScanner scanner, ChunkStore chunks) {
     environment = queries.getEnvironment();
     this.queries = queries;
     this.store = store;
     this.chunks = chunks;
-    scanner =
-        new TableEngine(
-            queries.getEngine().getResources(),
-            environment.loop().getParallelism(WorkerPool.QUERY));
+    this.scanner = scanner;
   }
 
   void registerEndpoints() {
@@ -92,6 +89,10 @@ final class TableServer {
               .ifPresent(scan -> scan.cancellation.cancel());
           return CompletableFuture.completedFuture(Empty.MESSAGE);
         });
+  }
+
+  long getScanCount() {
+    return scanCount;
   }
 
   private LookupResponse lookUpTables(LookupRequest request) {
@@ -160,6 +161,7 @@ final class TableServer {
       return CompletableFuture.completedFuture(Message.of(new ScanResponse(unconfirmedDays)));
     }
     tables.forEach(store::recordRead);
+    scanCount += tables.isEmpty() ? 0 : 1;
     return chunks
         .consumeChunks(scan.input().chunks(), parts -> runScan(scan, tables, parts, cancellation))
         .thenCompose(

@@ -9,6 +9,7 @@ public enum Mechanism {
   CHANGE_FEED("changes that the warehouse applied"),
   STRIPED_QUERY("striped queries", "adrollup_striped_queries_total"),
   DELEGATED_MERGE("ranges merged on the shards' nodes", "adrollup_delegated_merges_total"),
+  TABLE_SCAN("scans of serving tables", "adrollup_serving_scans_total"),
   ARCHIVE_READ("bytes read from the archive", "adrollup_archive_read_bytes_total"),
   BACKUP("backups written"),
   SEAL_BUILD("sealed days built"),

@@ -41,7 +41,9 @@ final class ConstantDayReads {
   void readFullMerge() throws IOException, InterruptedException {
     Ranking ranking =
         new Ranking(Ranking.Metric.CPM_MICROS, true, random.nextInt(1, 300), random.nextInt(4));
-    sendQuery(createQuery(Grouping.PUBLISHER_COUNTRY, ClosedDays.CONSTANT_DAYS, null, ranking));
+    Long advertiser = random.nextBoolean() ? Block.LARGE_ADVERTISER : null;
+    sendQuery(
+        createQuery(Grouping.PUBLISHER_COUNTRY, ClosedDays.CONSTANT_DAYS, advertiser, ranking));
   }
 
   void exportDay() throws IOException, InterruptedException {
