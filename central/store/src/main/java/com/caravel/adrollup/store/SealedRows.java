@@ -2,6 +2,7 @@ package com.caravel.adrollup.store;
 
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 
 /**
  * A snapshot's rows in two disjoint parts. The <i>seal</i> of a UTC day is its sealed partitions,
@@ -30,9 +31,21 @@ public interface SealedRows {
   /** Returns false only if no unsealed row is in [fromMs, toMs). Reads no file. */
   boolean mayHaveUnsealedRows(long fromMs, long toMs);
 
+  /** Returns the number of a day's flushed rows outside its seal. Reads no file. */
+  long countUnsealedRows(long dayStartMs);
+
   /** Returns the rows of all seals. */
   ScanSource selectSealedRows();
 
   /** Returns the unsealed rows. Their sums are signed, because they retract events of the seals. */
   ScanSource selectUnsealedRows();
+
+  /**
+   * Returns the digest of the seal that a day had before it was sealed again, for as long as the
+   * store keeps the difference. That is some hours, until a restart or purge. Reads no file.
+   */
+  Optional<RowDigest> findPreviousSealDigest(long dayStartMs);
+
+  /** Returns the signed rows that turn each day's previous seal into its present one. */
+  ScanSource selectResealedRows();
 }

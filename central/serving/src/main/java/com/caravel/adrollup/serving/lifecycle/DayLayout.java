@@ -60,7 +60,7 @@ public final class DayLayout {
           nodeCount);
     }
 
-    private Inputs withSeals(SortedMap<Integer, Seal> newSealsByShard) {
+    Inputs withSeals(SortedMap<Integer, Seal> newSealsByShard) {
       return new Inputs(
           newSealsByShard, purgedAdvertisers, minDayRows, minPartitionRows, nodeCount);
     }

@@ -17,9 +17,11 @@ import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -38,6 +40,9 @@ public final class LayoutCatalog {
   private static final Logger LOGGER = LoggerFactory.getLogger(LayoutCatalog.class);
   private static final long SUMMARY_TIMEOUT_MS = 5_000;
 
+  /** After one shard has sealed a day again, its tables wait for the others for this many polls. */
+  private static final long RESEAL_POLL_COUNT = 360;
+
   private final NodeEnvironment environment;
   private final SealMonitor monitor;
   private final OpenDayCatalog openDays;
@@ -49,6 +54,10 @@ public final class LayoutCatalog {
   /** Null until a replica of every shard has answered one poll. */
   private SealMonitor.@Nullable ClusterDays days;
 
+  /** The poll since which each day has waited for further reseals. */
+  private Map<Long, Long> firstPollsByAwaitedDay = new HashMap<>();
+
+  private long pollCount;
   private TablePlacement placement;
   private long monitorChangeCount = -1;
   private long topologyVersion = -1;
@@ -73,7 +82,9 @@ public final class LayoutCatalog {
                 placement = newPlacement;
                 changeCount++;
               }
-              if (monitorChangeCount != monitor.getChangeCount()
+              pollCount++;
+              if (firstPollsByAwaitedDay.containsValue(pollCount - RESEAL_POLL_COUNT)
+                  || monitorChangeCount != monitor.getChangeCount()
                   || topologyVersion != environment.topology().version()) {
                 monitorChangeCount = monitor.getChangeCount();
                 topologyVersion = environment.topology().version();
@@ -210,17 +221,42 @@ public final class LayoutCatalog {
     changeCount++;
     layoutsByDay.keySet().removeIf(this::isWithoutTables);
     unloadedInputsByDay.clear();
+    Map<Long, Long> previousPolls = firstPollsByAwaitedDay;
+    firstPollsByAwaitedDay = new HashMap<>();
     newDays
         .sealsByDay()
         .forEach(
             (day, seals) -> {
               DayLayout.Inputs inputs = createInputs(seals);
               DayLayout layout = layoutsByDay.get(day);
+              if (layout != null
+                  && awaitsReseals(day, layout.getInputs(), inputs)
+                  && pollCount
+                          - firstPollsByAwaitedDay.computeIfAbsent(
+                              day, _ -> previousPolls.getOrDefault(day, pollCount))
+                      < RESEAL_POLL_COUNT) {
+                return;
+              }
               if (!isWithoutTables(day) && (layout == null || !layout.getInputs().equals(inputs))) {
                 unloadedInputsByDay.put(day, inputs);
               }
             });
     openDays.planDays(newDays.openDaysByShard(), this::createInputs);
+  }
+
+  /**
+   * Returns whether some shards have sealed a day again, and others are about to. One rebuild then
+   * follows all.
+   */
+  private boolean awaitsReseals(long dayStartMs, DayLayout.Inputs known, DayLayout.Inputs current) {
+    return !known.equals(current)
+        && known.withSeals(current.sealsByShard()).equals(current)
+        && known.sealsByShard().keySet().equals(current.sealsByShard().keySet())
+        && known.sealsByShard().entrySet().stream()
+            .anyMatch(
+                seal ->
+                    seal.getValue().equals(current.sealsByShard().get(seal.getKey()))
+                        && monitor.hasGrownDay(seal.getKey(), dayStartMs));
   }
 
   private DayLayout.Inputs createInputs(SortedMap<Integer, Seal> sealsByShard) {

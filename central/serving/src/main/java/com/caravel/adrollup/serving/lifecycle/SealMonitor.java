@@ -106,6 +106,15 @@ final class SealMonitor {
         && !hasSeal(nodeName, seal);
   }
 
+  /** Returns whether a replica of a shard expects to seal a day again. */
+  boolean hasGrownDay(int shardId, long dayStartMs) {
+    return shards.stream()
+        .filter(shard -> shard.id() == shardId)
+        .flatMap(shard -> shard.replicas().stream())
+        .flatMap(name -> findDays(name).stream())
+        .anyMatch(days -> days.grownDays().contains(dayStartMs));
+  }
+
   /** Returns the replicas of a shard that had {@code seal} at the last poll. */
   List<String> listReplicas(int shardId, Seal seal) {
     return shards.stream()

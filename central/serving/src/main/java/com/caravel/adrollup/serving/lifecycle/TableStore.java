@@ -2,6 +2,7 @@ package com.caravel.adrollup.serving.lifecycle;
 
 import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.serving.placement.TableSlot;
+import com.caravel.adrollup.serving.shard.TableSpan;
 import com.caravel.adrollup.serving.table.CorruptTableException;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.transport.Disk;
@@ -9,6 +10,7 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -16,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.TreeMap;
@@ -40,11 +43,18 @@ public final class TableStore {
   private static final String DISCARD_MARKER = "discard";
 
   private static final int MAX_MAPPED_COUNT = 8_192;
+  private static final long REPLACED_TABLE_TIMEOUT_MS = Duration.ofMinutes(30).toMillis();
 
   private final NodeEnvironment environment;
   private final Disk disk;
   private final NavigableMap<TableKey, StoredTable> verifiedByKey = new TreeMap<>();
   private final NavigableMap<TableKey, StoredTable> unverifiedByKey = new TreeMap<>();
+
+  /**
+   * The sealed days' tables that newer ones have replaced. Their files are deleted, and stay
+   * mapped.
+   */
+  private final NavigableMap<TableKey, StoredTable> replacedByKey = new TreeMap<>();
 
   /** The tables that may be mapped, from the least recently read. */
   private final SequencedSet<StoredTable> mappedTables = new LinkedHashSet<>();
@@ -95,6 +105,16 @@ public final class TableStore {
    */
   public Optional<List<StoredTable>> selectTables(
       TableSlot slot, long advertiser, DayCoverage coverage) {
+    if (coverage.cutoffMs() >= TableSpan.PREVIOUS_SEAL_CUTOFF_MS) {
+      TableKey key = new TableKey(slot, coverage.dayStartMs());
+      return Stream.of(verifiedByKey.get(key), replacedByKey.get(key))
+          .filter(Objects::nonNull)
+          .filter(
+              table ->
+                  table.getManifest().findDigest(advertiser).equals(Optional.of(coverage.digest())))
+          .findFirst()
+          .map(List::of);
+    }
     return TableChain.listChains(
             listTables(slot, coverage.dayStartMs(), coverage.dayStartMs() + 1), advertiser)
         .stream()
@@ -179,7 +199,8 @@ public final class TableStore {
   }
 
   List<StoredTable> listAllTables() {
-    return Stream.concat(verifiedByKey.values().stream(), unverifiedByKey.values().stream())
+    return Stream.of(replacedByKey, verifiedByKey, unverifiedByKey)
+        .flatMap(tables -> tables.values().stream())
         .toList();
   }
 
@@ -214,7 +235,9 @@ public final class TableStore {
               disk.rename(table.getPath(), path);
               return table.withPath(path);
             })
-        .thenAccept(renamed -> putTable(verifiedByKey, renamed))
+        .thenCompose(
+            renamed ->
+                keepReplacedTable(renamed.getId().key(), () -> putTable(verifiedByKey, renamed)))
         .whenComplete(
             (_, _) ->
                 Optional.ofNullable(findUnverified(table.getId().key()))
@@ -223,7 +246,8 @@ public final class TableStore {
 
   void deleteTable(StoredTable table) {
     TableKey key = table.getId().key();
-    if (verifiedByKey.remove(key, table) || unverifiedByKey.remove(key, table)) {
+    boolean wasReplaced = replacedByKey.remove(key, table);
+    if (wasReplaced || verifiedByKey.remove(key, table) || unverifiedByKey.remove(key, table)) {
       changeCount++;
       mappedTables.remove(table);
       table.setUnmapsWhenIdle(true);
@@ -236,6 +260,9 @@ public final class TableStore {
                           .offload(
                               WorkerPool.DISK,
                               () -> {
+                                if (wasReplaced) {
+                                  table.release();
+                                }
                                 table.unmapIfIdle();
                                 return true;
                               }));
@@ -254,6 +281,36 @@ public final class TableStore {
               } catch (IOException e) {
                 LOGGER.warn("Deleting path={} failed", path, e);
               }
+              return true;
+            });
+  }
+
+  /**
+   * Runs {@code replacement}, and keeps any verified table of a sealed day's {@code key} readable
+   * for a while. A report needs the same seal on the holders of all partitions, and those replace
+   * their tables at different times.
+   */
+  private CompletableFuture<?> keepReplacedTable(TableKey key, Runnable replacement) {
+    StoredTable old = verifiedByKey.get(key);
+    if (old == null || !key.saved().isSealed()) {
+      replacement.run();
+      return CompletableFuture.completedFuture(true);
+    }
+    return environment
+        .loop()
+        .offload(WorkerPool.DISK, old::acquire)
+        .handle(
+            (_, failure) -> {
+              if (failure == null) {
+                boolean isCurrent = verifiedByKey.remove(key, old);
+                putTable(replacedByKey, old);
+                var _ = deleteFile(old.getPath());
+                environment.loop().schedule(REPLACED_TABLE_TIMEOUT_MS, () -> deleteTable(old));
+                if (!isCurrent) {
+                  deleteTable(old);
+                }
+              }
+              replacement.run();
               return true;
             });
   }

@@ -233,6 +233,9 @@ final class TableLocator {
       List<TableSpan> common =
           new ArrayList<>(entries.getFirst().spansByDay().getOrDefault(day, List.of()));
       entries.forEach(entry -> common.retainAll(entry.spansByDay().getOrDefault(day, List.of())));
+      if (!common.isEmpty() && !common.getLast().hasCutoff()) {
+        common.add(common.size() - 1, new TableSpan(day, TableSpan.PREVIOUS_SEAL_CUTOFF_MS));
+      }
       common.removeIf(span -> context.state().wasUnconfirmed(advertiser, span));
       if (!common.isEmpty()) {
         spans.add(common.getLast());

@@ -13,6 +13,7 @@ import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.ScanSource;
+import com.caravel.adrollup.store.SealedRows;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.transport.Futures;
@@ -34,6 +35,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -51,6 +54,9 @@ public final class SealIndex {
   private static final String DIRECTORY = "serving/seals";
   private static final int FORMAT_VERSION = 1;
 
+  /** Half of the growth from which a day is sealed again, as a divisor. */
+  private static final int GROWN_SHARE_DIVISOR = 1024;
+
   private record Entry(Seal seal, DigestMap advertisers, SealSummary summary) {}
 
   /** The contents of a file, which repeat its name. */
@@ -58,7 +64,7 @@ public final class SealIndex {
 
   private final NodeEnvironment environment;
   private final Supplier<StoreSnapshot> snapshotSupplier;
-  private final Map<Seal, Entry> entriesBySeal = new HashMap<>();
+  private final Map<Seal, Entry> entriesBySeal = new ConcurrentHashMap<>();
   private final OpenDayIndex openDays;
   private final RangePins pins;
 
@@ -138,28 +144,31 @@ public final class SealIndex {
    * Returns the seals that the replica has now, indexed or not, or none while it is not answering.
    */
   public List<Seal> listCurrentSeals() {
-    return readDays(_ -> true).map(ReplicaDays::seals).orElse(List.of());
+    return readDays(_ -> true, _ -> {}).map(ReplicaDays::seals).orElse(List.of());
   }
 
   /**
-   * Returns the digest of the events of {@code advertiser} in the snapshot's seal of a day, or
-   * nothing if that seal is not indexed, or the day has expired.
+   * Returns the digest of the rows of {@code advertiser} that the snapshot leaves to the tables of
+   * {@code span}, or nothing if they are not indexed, or the day has expired. Thread-safe.
    */
-  Optional<RowDigest> findDigest(StoreSnapshot snapshot, long dayStartMs, long advertiser) {
+  Optional<RowDigest> findDigest(StoreSnapshot snapshot, long advertiser, TableSpan span) {
+    long dayStartMs = span.dayStartMs();
     if (dayStartMs < snapshot.getRetention().rawFloorMs()) {
       return Optional.empty();
+    } else if (span.cutoffMs() < TableSpan.PREVIOUS_SEAL_CUTOFF_MS) {
+      return openDays.findDigest(snapshot, dayStartMs, advertiser, span.cutoffMs());
     }
-    Seal seal = new Seal(dayStartMs, snapshot.getSealedRows().getSealDigest(dayStartMs));
+    SealedRows rows = snapshot.getSealedRows();
+    Seal seal =
+        new Seal(
+            dayStartMs,
+            rows.findPreviousSealDigest(dayStartMs)
+                .filter(_ -> span.hasCutoff())
+                .orElseGet(() -> rows.getSealDigest(dayStartMs)));
     return seal.digest().equals(RowDigest.EMPTY) || snapshot.getRetention().isPurged(advertiser)
         ? Optional.of(RowDigest.EMPTY)
         : Optional.ofNullable(entriesBySeal.get(seal))
             .map(entry -> entry.advertisers().getDigest(advertiser));
-  }
-
-  /** See {@link OpenDayIndex#findDigest}. */
-  Optional<RowDigest> findOpenDigest(
-      StoreSnapshot snapshot, long dayStartMs, long advertiser, long cutoffMs) {
-    return openDays.findDigest(snapshot, dayStartMs, advertiser, cutoffMs);
   }
 
   /** Returns the digests of all advertisers of {@code seal}, or throws {@code seal_unavailable}. */
@@ -265,25 +274,42 @@ public final class SealIndex {
   /** Updates the list that other nodes read, and returns the seals that are not indexed. */
   private List<Seal> publishDays() {
     List<Seal> newSeals = new ArrayList<>();
+    Set<Seal> usedSeals = new HashSet<>();
     ReplicaDays days =
-        readDays(seal -> entriesBySeal.containsKey(seal) || !newSeals.add(seal)).orElse(null);
+        readDays(seal -> entriesBySeal.containsKey(seal) || !newSeals.add(seal), usedSeals::add)
+            .orElse(null);
     if (days == null) {
       sealList = new SealList(false, 0, null);
     } else if (!days.equals(sealList.days())) {
-      mayHaveObsoleteFiles |= entriesBySeal.keySet().retainAll(new HashSet<>(days.seals()));
+      usedSeals.addAll(days.seals());
+      mayHaveObsoleteFiles |= entriesBySeal.keySet().retainAll(usedSeals);
       sealList =
           new SealList(true, Hashing.wyhashFinal4().hashBytesToLong(Json.toBytes(days)) | 1, days);
     }
     return newSeals;
   }
 
-  private Optional<ReplicaDays> readDays(Predicate<Seal> isListed) {
+  private Optional<ReplicaDays> readDays(
+      Predicate<Seal> isListed, Consumer<Seal> previousSealConsumer) {
     ReplicaDays days =
         new ReplicaDays(
-            new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), openDays.describeDays());
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            openDays.describeDays());
     try (StoreSnapshot snapshot = snapshotSupplier.get()) {
       for (long dayStartMs : snapshot.getSealedRows().listDays().reversed()) {
         Optional<Seal> seal = findSeal(snapshot, dayStartMs);
+        if (seal.isPresent()) {
+          SealedRows rows = snapshot.getSealedRows();
+          rows.findPreviousSealDigest(dayStartMs)
+              .ifPresent(digest -> previousSealConsumer.accept(new Seal(dayStartMs, digest)));
+          if (rows.countUnsealedRows(dayStartMs)
+              > seal.get().digest().rowCount() / GROWN_SHARE_DIVISOR) {
+            days.grownDays().add(dayStartMs);
+          }
+        }
         if (isArchived(snapshot, dayStartMs)) {
           days.archivedDays().add(dayStartMs);
         } else if (seal.isPresent() && isListed.test(seal.get())) {

@@ -51,9 +51,14 @@ public final class SealProtocol {
    *
    * @param seals those whose digests by advertiser it knows
    * @param pendingDays those that are not sealed, not indexed yet, or damaged
+   * @param grownDays the sealed ones with so many later rows that they may be sealed again
    */
   public record ReplicaDays(
-      List<Seal> seals, List<Long> pendingDays, List<Long> archivedDays, OpenDays openDays) {}
+      List<Seal> seals,
+      List<Long> pendingDays,
+      List<Long> grownDays,
+      List<Long> archivedDays,
+      OpenDays openDays) {}
 
   /** A seal's digests by bucket, and those of its largest advertisers. */
   public record SealSummary(DigestMap buckets, DigestMap largeAdvertisers) {

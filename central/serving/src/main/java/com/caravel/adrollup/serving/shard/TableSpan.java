@@ -15,6 +15,15 @@ import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 @JsonPropertyOrder({"dayStartMs", "cutoffMs"})
 public record TableSpan(long dayStartMs, long cutoffMs) {
+  /**
+   * Names the rows of a sealed day's tables from before its reseal. A shard that has not sealed the
+   * day again, or no longer has the difference, takes it for its present seal.
+   */
+  public static final long PREVIOUS_SEAL_CUTOFF_MS = SavedRange.SEALED_CUTOFF_MS - 1;
+
+  /**
+   * Returns whether it is not the day's present seal, so that every shard may have rows beside it.
+   */
   public boolean hasCutoff() {
     return cutoffMs != SavedRange.SEALED_CUTOFF_MS;
   }

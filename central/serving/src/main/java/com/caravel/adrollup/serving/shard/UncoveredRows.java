@@ -58,11 +58,10 @@ public record UncoveredRows(
         continue;
       }
       long day = span.dayStartMs();
-      (span.hasCutoff()
-              ? index.findOpenDigest(snapshot, day, advertiser, span.cutoffMs())
-              : index.findDigest(snapshot, day, advertiser))
+      index
+          .findDigest(snapshot, advertiser, span)
           .ifPresentOrElse(digest -> digestsByDay.put(day, digest), () -> unconfirmedDays.add(day));
-      if (span.hasCutoff()) {
+      if (span.cutoffMs() < TableSpan.PREVIOUS_SEAL_CUTOFF_MS) {
         SavedRows rows = snapshot.getSavedRows();
         addedRows.add(new RangeSource(rows.selectLaterWinners(span.cutoffMs()), List.of(times)));
         if (rows.mayHaveSupersededBodies(advertiser, day)) {
@@ -70,7 +69,12 @@ public record UncoveredRows(
           signedRows.add(
               new RangeSource(rows.selectSupersededBodies(span.cutoffMs()), List.of(times)));
         }
-      } else if (snapshot.getSealedRows().mayHaveUnsealedRows(day, day + TableKey.DAY_MS)) {
+      } else if (span.hasCutoff()
+          || snapshot.getSealedRows().mayHaveUnsealedRows(day, day + TableKey.DAY_MS)) {
+        if (span.hasCutoff()) {
+          signedRows.add(
+              new RangeSource(snapshot.getSealedRows().selectResealedRows(), List.of(times)));
+        }
         changedDays.add(day);
         unsealedRanges.add(times);
       }

@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.Build;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.store.DaySealer;
+import com.caravel.adrollup.store.DaySealer.DayState;
 import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.SealedDay;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
@@ -18,6 +19,7 @@ import com.caravel.adrollup.store.segment.SummaryFile;
 import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.store.version.Partition;
+import com.caravel.adrollup.store.version.ReplacedSeal;
 import com.caravel.adrollup.store.version.StoreView;
 import com.caravel.adrollup.transport.DiskFile;
 import com.caravel.adrollup.transport.Futures;
@@ -31,11 +33,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link DaySealer}. */
 final class StoreSealer implements DaySealer {
+  /** Six hours, with the default flush interval. */
+  private static final int REPLACED_SEAL_INTERVAL_COUNT = 2_160;
+
   private final StoreState state;
   private final Compactor compactor;
   private final CompactionJobSelector selector;
@@ -221,6 +227,9 @@ final class StoreSealer implements DaySealer {
         .replaceIfUnused(inputs, outputs)
         .thenCompose(
             replaced -> {
+              if (replaced) {
+                scheduleExpiry(inputs.getFirst().getDayStartMs());
+              }
               CompletableFuture<Boolean> repeats = new CompletableFuture<>();
               state
                   .getLoop()
@@ -229,6 +238,28 @@ final class StoreSealer implements DaySealer {
                       () -> repeats.complete(!replaced));
               return repeats;
             });
+  }
+
+  /**
+   * Drops any {@link ReplacedSeal} of the day, once the serving tables of its new seal should
+   * exist.
+   */
+  private void scheduleExpiry(long dayStartMs) {
+    for (ReplacedSeal seal : state.getView().version().getReplacedSeals()) {
+      if (seal.getDayStartMs() == dayStartMs) {
+        state
+            .getLoop()
+            .schedule(
+                REPLACED_SEAL_INTERVAL_COUNT * state.getLimits().flushIntervalMs(),
+                () -> {
+                  seal.expire();
+                  if (state.isUsable()
+                      && state.getView().version().getReplacedSeals().contains(seal)) {
+                    var _ = state.commitChange(UnaryOperator.identity(), UnaryOperator.identity());
+                  }
+                });
+      }
+    }
   }
 
   /** Returns a factory whose cancellation check throws unless inputs are partitions of the day. */

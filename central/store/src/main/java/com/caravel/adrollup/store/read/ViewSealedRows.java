@@ -12,14 +12,18 @@ import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Partition;
+import com.caravel.adrollup.store.version.ReplacedSeal;
 import com.caravel.adrollup.store.version.StoreView;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The {@link SealedRows} of one view. */
 final class ViewSealedRows implements SealedRows {
@@ -70,6 +74,14 @@ final class ViewSealedRows implements SealedRows {
   }
 
   @Override
+  public long countUnsealedRows(long dayStartMs) {
+    return Partition.countRows(
+        view.version().getDay(dayStartMs).stream()
+            .filter(partition -> !belongsToSeal(partition))
+            .toList());
+  }
+
+  @Override
   public ScanSource selectSealedRows() {
     return new Selection(this::belongsToSeal, List.of());
   }
@@ -77,6 +89,44 @@ final class ViewSealedRows implements SealedRows {
   @Override
   public ScanSource selectUnsealedRows() {
     return new Selection(partition -> !belongsToSeal(partition), view.listMemtables());
+  }
+
+  @Override
+  public Optional<RowDigest> findPreviousSealDigest(long dayStartMs) {
+    return listReplacedSeals(dayStartMs, dayStartMs + 1)
+        .map(ReplacedSeal::getPreviousDigest)
+        .findFirst();
+  }
+
+  @Override
+  public ScanSource selectResealedRows() {
+    return new ScanSource() {
+      @Override
+      public boolean hasArchivedRows(long fromMs, long toMs) {
+        return false;
+      }
+
+      @Override
+      public List<Scan> planScans(ScanRequest request) {
+        return listReplacedSeals(request.fromMs(), request.toMs())
+            .flatMap(
+                seal ->
+                    ScanPlanner.planScans(
+                        view.withVersion(seal.getDifference()),
+                        translator,
+                        request,
+                        _ -> true,
+                        List.of())
+                        .stream())
+            .toList();
+      }
+    };
+  }
+
+  private Stream<ReplacedSeal> listReplacedSeals(long fromMs, long toMs) {
+    Set<Long> days = view.version().getDays(fromMs, toMs).keySet();
+    return view.version().getReplacedSeals().stream()
+        .filter(seal -> days.contains(seal.getDayStartMs()));
   }
 
   private List<Segment> listSealedSegments(long dayStartMs) {
@@ -91,7 +141,7 @@ final class ViewSealedRows implements SealedRows {
   }
 
   private boolean belongsToSeal(Partition partition) {
-    return partition.isSealed() && hasRawRows(partition) && partition.getRetractionCount() == 0;
+    return partition.isCompleteSeal() && hasRawRows(partition);
   }
 
   private boolean hasRawRows(Partition partition) {

@@ -97,6 +97,11 @@ public record Partition(
     return isSealed || hasExpired() || segments.getFirst().isArchived();
   }
 
+  /** Returns whether it is sealed, and its raw rows are real events without retractions. */
+  public boolean isCompleteSeal() {
+    return isSealed && !hasExpired() && getRetractionCount() == 0;
+  }
+
   public boolean hasCube() {
     return rollups instanceof CubeFile;
   }

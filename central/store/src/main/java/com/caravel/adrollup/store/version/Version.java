@@ -18,8 +18,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Immutable {@link Contents}, indexed by day, whose files stay mapped while it has references. */
 public final class Version {
@@ -43,22 +43,27 @@ public final class Version {
   private final NavigableMap<Long, List<Partition>> partitionsByDay;
   private final Set<Dictionary> memtableDictionaries;
   private final AtomicInteger referenceCount;
+  private final List<ReplacedSeal> replacedSeals;
 
   /** The days that must not be read, by their start, each with the reason. */
   private final NavigableMap<Long, String> excludedDays;
 
   /** Creates a version with one reference, which takes its own reference to each file. */
   public Version(Contents contents) {
-    this(contents, FileGroup::new);
+    this(contents, null);
   }
 
-  private Version(Contents contents, Function<List<Partition>, FileGroup> historyFactory) {
+  private Version(Contents contents, @Nullable Version previous) {
     partitionsByDay = new TreeMap<>();
     memtableDictionaries = new CopyOnWriteArraySet<>();
     referenceCount = new AtomicInteger(1);
     excludedDays = Collections.emptyNavigableMap();
     this.contents = contents;
-    history = historyFactory.apply(contents.listPartitions(/* isHistory= */ true));
+    List<Partition> historyPartitions = contents.listPartitions(/* isHistory= */ true);
+    history =
+        previous == null
+            ? new FileGroup(historyPartitions)
+            : previous.history.shareOrCreate(historyPartitions);
     recent = new FileGroup(contents.listPartitions(/* isHistory= */ false));
     archivedDayEndsMs = new TreeSet<>(history.getArchivedDayEndsMs());
     archivedDayEndsMs.addAll(recent.getArchivedDayEndsMs());
@@ -69,6 +74,10 @@ public final class Version {
           .computeIfAbsent(partition.getDayStartMs(), _ -> new ArrayList<>())
           .add(partition);
     }
+    replacedSeals =
+        previous == null
+            ? List.of()
+            : ReplacedSeal.listSuccessors(previous, this, !history.equals(previous.history));
   }
 
   private Version(Version original, NavigableMap<Long, String> excludedDays) {
@@ -81,6 +90,7 @@ public final class Version {
     partitionsByDay = original.partitionsByDay;
     memtableDictionaries = original.memtableDictionaries;
     referenceCount = original.referenceCount;
+    replacedSeals = original.replacedSeals;
   }
 
   /**
@@ -92,7 +102,11 @@ public final class Version {
 
   /** Works like the constructor, at a cost that does not grow with the files of old days. */
   public Version createSuccessor(Contents newContents) {
-    return new Version(newContents, history::shareOrCreate);
+    return new Version(newContents, this);
+  }
+
+  public List<ReplacedSeal> getReplacedSeals() {
+    return replacedSeals;
   }
 
   public Sizes getSizes() {
@@ -176,6 +190,7 @@ public final class Version {
     if (referenceCount.decrementAndGet() == 0) {
       history.release();
       recent.release();
+      replacedSeals.forEach(seal -> seal.getDifference().release());
       contents.dictionaries().forEach(DictionaryFile::release);
       memtableDictionaries.forEach(Dictionary::release);
     }
