@@ -1,5 +1,6 @@
 package com.caravel.adrollup.benchmarks;
 
+import com.caravel.adrollup.benchmarks.serving.SliceCommand;
 import com.caravel.adrollup.benchmarks.compare.CompareCommand;
 import com.caravel.adrollup.benchmarks.fullsize.FullSizeCommand;
 import com.caravel.adrollup.benchmarks.ingest.SmallRequestsCommand;
@@ -32,6 +33,7 @@ import picocli.CommandLine.Command;
       FullSizeCommand.class,
       ShardDayCommand.class,
       ServingTablesCommand.class,
+SliceCommand.class,
       DictionaryCommand.class,
       StripingCommand.class,
       IsolationCommand.class,

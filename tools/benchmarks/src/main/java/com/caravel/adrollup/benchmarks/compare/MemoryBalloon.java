@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * A process that occupies all available memory but a fixed amount, which is then the limit of the
  * page cache. It shrinks when other processes grow. Needs Linux without swap.
  */
-final class MemoryBalloon implements AutoCloseable {
+public final class MemoryBalloon implements AutoCloseable {
   private static final long CHUNK_BYTES = 128 << 20;
   private static final int MAX_CHUNKS_PER_STEP = 16;
   private static final long POLL_INTERVAL_MS = 10;
@@ -22,7 +22,7 @@ final class MemoryBalloon implements AutoCloseable {
   private final Process process;
 
   /** Returns once about availableBytes remain. */
-  MemoryBalloon(long availableBytes) throws IOException {
+  public MemoryBalloon(long availableBytes) throws IOException {
     ProcessBuilder builder =
         new ProcessBuilder(
             JvmCommands.createCommand(

@@ -12,7 +12,7 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The events of the serving-table benchmark: distinct UTC days, each in order of time. */
+/** The events of the serving-table benchmarks: distinct UTC days. */
 final class EventDays {
   static final long DAY_MS = Duration.ofDays(1).toMillis();
   static final long START_MS = Instant.parse("2026-11-27T00:00:00Z").toEpochMilli();
@@ -22,7 +22,9 @@ final class EventDays {
     PLAIN,
     /** Placements are 20 million equally frequent URLs. */
     PAGE_URLS,
-    /** Each dimension comes from another event, so there is no hierarchy or correlation. */
+/** No two events have the same placement. */
+UNIQUE_PLACEMENTS,
+/** Each dimension comes from another event, so there is no hierarchy or correlation. */
     INDEPENDENT
   }
 
@@ -48,13 +50,25 @@ final class EventDays {
   @Option(names = "--seed", description = "Default: ${DEFAULT-VALUE}.")
   long seed = 1;
 
-  long getEventCount() {
-    return eventsPerDay * dayCount;
-  }
+  /** Null for whole days from {@link #START_MS}, in order of time. */
+private @Nullable Long liveEndMs;
 
-  long getEndMs() {
-    return START_MS + dayCount * DAY_MS;
-  }
+/** Makes the last day end early, at {@code endMs}, and lets events be late. */
+void endAt(long endMs) {
+liveEndMs = endMs;
+}
+
+long getEventCount() {
+return (long) ((double) eventsPerDay * (getEndMs() - getStartMs()) / DAY_MS);
+}
+
+private long getStartMs() {
+return liveEndMs == null ? START_MS : (liveEndMs / DAY_MS - dayCount + 1) * DAY_MS;
+}
+
+private long getEndMs() {
+return liveEndMs == null ? START_MS + dayCount * DAY_MS : liveEndMs;
+}
 
   /** Returns the index of the first event at or after {@code timeMs}. */
   long findIndex(long timeMs) {
@@ -66,18 +80,21 @@ final class EventDays {
   }
 
   QueryGenerator createQueries(Catalog catalog) {
-    return new QueryGenerator(catalog, START_MS, getEndMs(), other -> rank == null ? other : rank);
+    return new QueryGenerator(catalog, getStartMs(), getEndMs(), other -> rank == null ? other : rank);
   }
 
   /** Returns a thread-safe function from an index to its event. */
   LongFunction<Event> createEvents(Catalog catalog) {
-    EventGenerator generator = new EventGenerator(catalog, getEventCount(), START_MS, getEndMs());
+    EventGenerator generator = new EventGenerator(catalog, getEventCount(), getStartMs(), getEndMs());
     LongFunction<Event> events =
         index ->
             rank == null ? generator.getEvent(index) : generator.getAdvertiserEvent(index, rank);
     return index -> {
-      EventBuilder event =
-          events.apply(index).toBuilder().setEventTimeMs(START_MS + index * DAY_MS / eventsPerDay);
+      Event generated = events.apply(index);
+EventBuilder event = generated.toBuilder().setEventTimeMs(liveEndMs == null ? START_MS + index * DAY_MS / eventsPerDay : Math.max(getStartMs(), generated.eventTimeMs()));
+if (shape == Shape.UNIQUE_PLACEMENTS) {
+event.setPlacement(generated.placement() + "?view=" + generated.eventId());
+}
       if (shape == Shape.INDEPENDENT) {
         IntFunction<Event> others =
             step -> events.apply((index + step * 1_000_003L * step) % getEventCount());

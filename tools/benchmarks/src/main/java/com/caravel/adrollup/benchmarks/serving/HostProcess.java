@@ -1,0 +1,127 @@
+package com.caravel.adrollup.benchmarks.serving;
+
+import java.util.ArrayList;
+import java.io.BufferedReader;
+import java.util.concurrent.Executors;
+import java.io.File;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.io.IOException;
+import com.caravel.adrollup.transport.system.JvmCommands;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
+/** A process of {@link HostedNodes}, and Linux's counters of it. */
+final class HostProcess implements AutoCloseable {
+  private static final long SAMPLE_INTERVAL_MS = 2_000;
+  private static final List<String> REPORT_THREADS = List.of("query", "bulk_query", "low_priority_qu");
+  private static final List<String> TABLE_THREADS = List.of("table_build", "table_export");
+
+  /** The counters at one time, or their differences. Thread names lack their numbers. */
+  record Usage(double seconds, Map<String, Double> cpuSecondsByThread, double readBytes) {
+    Usage subtract(Usage start) {
+      Map<String, Double> differences = new TreeMap<>(cpuSecondsByThread);
+      differences.replaceAll((name, value) -> value - start.cpuSecondsByThread.getOrDefault(name, 0.0));
+      return new Usage(seconds - start.seconds, differences, readBytes - start.readBytes);
+    }
+
+    /** Leaves out the compilers, whose work ends in a long-running process. */
+    double sumCpuSeconds() {
+      return sumThreads(name -> !name.contains("Compiler"));
+    }
+
+    double sumReportSeconds() {
+      return sumThreads(REPORT_THREADS::contains);
+    }
+
+    double sumTableSeconds() {
+      return sumThreads(TABLE_THREADS::contains);
+    }
+
+    private double sumThreads(Predicate<String> isSelected) {
+      return cpuSecondsByThread.entrySet().stream()
+          .filter(entry -> isSelected.test(entry.getKey()))
+          .mapToDouble(Map.Entry::getValue)
+          .sum();
+    }
+  }
+
+  private final Process process;
+  private final Path counters;
+  private final Map<String, Long> cpuNanosByThreadId = new HashMap<>();
+  private final Map<String, Double> cpuSecondsByThread = new TreeMap<>();
+
+  /** Workers end when they are idle, and their counters with them. */
+  private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor();
+
+  /** Returns once the nodes listen. They are those of {@code release}, or else of this build. */
+  HostProcess(@Nullable Path release, List<String> jvmOptions, List<String> arguments, Path logFile)
+      throws IOException {
+    String classPath = System.getProperty("java.class.path");
+    if (release != null) {
+      classPath =
+          release.resolve("lib/*")
+              + File.pathSeparator
+              + HostedNodes.class.getProtectionDomain().getCodeSource().getLocation().getPath();
+    }
+    List<String> command = new ArrayList<>(List.of(JvmCommands.EXECUTABLE));
+    command.addAll(jvmOptions);
+    command.addAll(List.of("-cp", classPath, HostedNodes.class.getName()));
+    command.addAll(arguments);
+    process = new ProcessBuilder(command).redirectError(logFile.toFile()).start();
+    counters = Path.of("/proc", Long.toString(process.pid()));
+    BufferedReader output = process.inputReader();
+    for (String line = "-"; !line.isEmpty(); ) {
+      line = output.readLine();
+      if (line == null) {
+        throw new IOException("The nodes did not start; see " + logFile);
+      }
+    }
+    Thread.ofPlatform().daemon().start(() -> output.lines().forEach(System.err::println));
+    var _ =
+        sampler.scheduleWithFixedDelay(
+            this::sampleThreads, 0, SAMPLE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  }
+
+  synchronized Usage readUsage() throws IOException {
+    sampleThreads();
+    String readLine =
+        Files.readAllLines(counters.resolve("io")).stream()
+            .filter(line -> line.startsWith("read_bytes"))
+            .findFirst()
+            .orElseThrow();
+    return new Usage(
+        System.nanoTime() / 1e9,
+        Map.copyOf(cpuSecondsByThread),
+        Double.parseDouble(readLine.substring(readLine.indexOf(' '))));
+  }
+
+  @Override
+  public void close() throws IOException {
+    sampler.shutdownNow();
+    process.getOutputStream().close();
+    process.onExit().join();
+  }
+
+  private synchronized void sampleThreads() {
+    for (File thread : Objects.requireNonNullElse(counters.resolve("task").toFile().listFiles(), new File[0])) {
+      try {
+        String statistics = Files.readString(thread.toPath().resolve("schedstat"));
+        long nanos = Long.parseLong(statistics.substring(0, statistics.indexOf(' ')));
+        long previousNanos = Objects.requireNonNullElse(cpuNanosByThreadId.put(thread.getName(), nanos), 0L);
+        if (nanos != previousNanos) {
+          String name = Files.readString(thread.toPath().resolve("comm")).strip().replaceAll("[-#][-0-9]*$", "");
+          cpuSecondsByThread.merge(name, (nanos - previousNanos) / 1e9, Double::sum);
+        }
+      } catch (IOException _) {
+        // The thread has ended.
+      }
+    }
+  }
+}

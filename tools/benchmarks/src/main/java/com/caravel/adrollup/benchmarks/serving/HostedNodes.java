@@ -1,0 +1,65 @@
+package com.caravel.adrollup.benchmarks.serving;
+
+import com.caravel.adrollup.server.setup.ClusterDirectory;
+import com.caravel.adrollup.server.setup.ClusterInitializer;
+import com.caravel.adrollup.server.Features;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.List;
+import com.caravel.adrollup.cli.local.LocalCluster;
+import org.slf4j.LoggerFactory;
+import com.caravel.adrollup.server.logging.Logging;
+import java.util.Map;
+import com.caravel.adrollup.server.config.NodeConfig;
+import com.caravel.adrollup.server.setup.NodeOptions;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import java.nio.file.Path;
+import org.slf4j.event.Level;
+import com.caravel.adrollup.server.node.Node;
+
+/**
+ * Runs all nodes of a cluster in one JVM, where they share compiled code, until its input ends. It
+ * also runs with the jars of release 0.3.0, so it may call only methods that those have.
+ */
+final class HostedNodes {
+  private HostedNodes() {}
+
+  /** Takes a directory, the number of shards, and settings as keys and values in turn. */
+  static void main(String[] arguments) throws IOException, InterruptedException {
+    Logging.configureNode("", Level.WARN);
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+    Path root = Path.of(arguments[0]);
+    LocalCluster cluster = new LocalCluster(root);
+    ClusterDirectory directory = cluster.getDirectory();
+    if (!directory.isInitialized()) {
+      Map<String, String> settings = new HashMap<>();
+      for (int index = 2; index < arguments.length; index += 2) {
+        settings.put(arguments[index], arguments[index + 1]);
+      }
+      cluster
+          .openConfiguration()
+          .initializeCluster(List.of("site"), Integer.parseInt(arguments[1]), settings, false);
+      cluster.openConfiguration().writeClusterFile();
+    }
+    for (NodeSpec node : directory.readTopology().nodes()) {
+      // Without peer addresses, the nodes need no link proxy.
+      Path dataDirectory = root.resolve("data").resolve(node.name());
+      new ClusterInitializer(directory)
+          .writeNodeConfig(
+              node, new NodeOptions(dataDirectory, root.resolve(node.name() + ".log"), Map.of()));
+      var _ =
+          Node.start(
+              NodeConfig.read(directory.getNodeConfigFile(node.name())),
+              Features.ALL,
+              HostedNodes::haltProcess);
+    }
+    System.out.println();
+    var _ = System.in.read();
+    Runtime.getRuntime().halt(0);
+  }
+
+  private static void haltProcess(Throwable failure) {
+    LoggerFactory.getLogger(HostedNodes.class).error("A node failed", failure);
+    Runtime.getRuntime().halt(1);
+  }
+}
