@@ -20,7 +20,7 @@ class LargeAdvertiserTest {
   private static final int EVENT_COUNT = 1_200;
 
   @Test
-  void spreadsSummariesByDayAndRoutesEachCorrectionToItsTable() {
+  void spreadsTheSummaryAndRoutesEachCorrectionToItsTable() {
     ServingCluster cluster =
         new ServingCluster(1, 11, ServingCluster.SETTINGS.with("serving_partition_rows", "4"));
     List<Event> events =
@@ -54,14 +54,19 @@ class LargeAdvertiserTest {
             .toList());
 
     Map<String, List<String>> holdersByFile = cluster.listHoldersByFile();
-    assertThat(holdersByFile).hasSize(ServingCluster.SEALED_DAY_COUNT * 65);
+    assertThat(holdersByFile).hasSize(ServingCluster.SEALED_DAY_COUNT * (64 + 4));
     assertThat(
             holdersByFile.keySet().stream()
-                .filter(path -> path.contains("_0of1_"))
-                .map(holdersByFile::get))
-        .doesNotHaveDuplicates();
+                .filter(path -> path.contains("summary"))
+                .map(holdersByFile::get)
+                .distinct())
+        .hasSize(4);
     for (List<String> keys :
-        List.of(List.of("campaign"), List.of("publisher"), List.of("campaign", "placement"))) {
+        List.of(
+            List.of("campaign"),
+            List.of("country", "day"),
+            List.of("publisher"),
+            List.of("campaign", "placement"))) {
       for (String metric : List.of("cost_micros", "cpm_micros")) {
         ObjectNode request =
             Json.MAPPER

@@ -566,9 +566,7 @@ class ServingLifecycleTest {
         .hasSize(TABLE_COUNT)
         .allSatisfy(
             (path, holders) -> {
-              assertThat(holders)
-                  .as(path)
-                  .hasSize(path.contains("advertiser") && path.contains("_0of1_") ? 3 : 2);
+              assertThat(holders).as(path).hasSize(path.contains("summary") ? 3 : 2);
               assertThat(holders.stream().map(cluster.getTopology()::getShardOfNode).distinct())
                   .as(path)
                   .hasSize(2);

@@ -22,6 +22,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -65,6 +67,21 @@ class TableFileTest {
 
     assertThat(table.listAdvertisers()).isEmpty();
     table.verifyChecksums();
+  }
+
+  @Test
+  void threadsBuildFromPackedRowsWhatOneBuildsFromDenseRows() throws IOException {
+    TableFile expected =
+        tables.buildTable(SPEC, events, TestTables.TINY_LIMITS.withMemory(1 << 30, 1 << 20));
+    try (ExecutorService threads = Executors.newFixedThreadPool(3)) {
+      tables.helpers = threads;
+      TableFile actual = tables.buildTable(SPEC, events, TestTables.TINY_LIMITS);
+
+      assertThat(actual.readRollups(actual.listSections(1L).getFirst()).getFirst())
+          .usingRecursiveComparison()
+          .ignoringFields("indexOffset")
+          .isEqualTo(expected.readRollups(expected.listSections(1L).getFirst()).getFirst());
+    }
   }
 
   @Test
@@ -139,7 +156,7 @@ class TableFileTest {
   void refusesRowsOutsideTheSpan() throws IOException {
     Event late = events.getFirst().toBuilder().setEventTimeMs(SPEC.toMs()).build();
     try (TableFileBuilder builder =
-        new TableFileBuilder(tables.disk, "table", SPEC, BuildLimits.DEFAULT)) {
+        new TableFileBuilder(tables.disk, "table", SPEC, BuildLimits.DEFAULT, _ -> {})) {
       assertThatThrownBy(
               () -> builder.addRows(InputRows.fromEvents(List.of(late), SPEC.dimensions())))
           .isInstanceOf(IllegalArgumentException.class)

@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /** Builds tables of events on a simulated disk. */
 final class TestTables implements AutoCloseable {
@@ -32,13 +33,15 @@ final class TestTables implements AutoCloseable {
 
   final SimulatedDisk disk = new SimulatedDisk(1);
 
+  Executor helpers = _ -> {};
+
   private final List<TableFile> tables = new ArrayList<>();
 
   /** Builds, opens and verifies the table of those {@code events} that belong to {@code spec}. */
   TableFile buildTable(TableSpec spec, List<Event> events, BuildLimits limits) throws IOException {
     String path = "table-" + tables.size();
     List<Event> selected = selectEvents(spec, events);
-    try (TableFileBuilder builder = new TableFileBuilder(disk, path, spec, limits)) {
+    try (TableFileBuilder builder = new TableFileBuilder(disk, path, spec, limits, helpers)) {
       for (int start = 0; start < selected.size(); start += 700) {
         builder.addRows(
             InputRows.fromEvents(

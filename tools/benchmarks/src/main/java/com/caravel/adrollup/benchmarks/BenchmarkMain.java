@@ -1,6 +1,5 @@
 package com.caravel.adrollup.benchmarks;
 
-import com.caravel.adrollup.benchmarks.serving.SliceCommand;
 import com.caravel.adrollup.benchmarks.compare.CompareCommand;
 import com.caravel.adrollup.benchmarks.fullsize.FullSizeCommand;
 import com.caravel.adrollup.benchmarks.ingest.SmallRequestsCommand;
@@ -11,6 +10,7 @@ import com.caravel.adrollup.benchmarks.scale.ScaleCommand;
 import com.caravel.adrollup.benchmarks.scenario.BackupBenchmark;
 import com.caravel.adrollup.benchmarks.scenario.ScenarioCommand;
 import com.caravel.adrollup.benchmarks.serving.ServingTablesCommand;
+import com.caravel.adrollup.benchmarks.serving.SliceCommand;
 import com.caravel.adrollup.benchmarks.shardday.IsolationCommand;
 import com.caravel.adrollup.benchmarks.shardday.ShardDayCommand;
 import com.caravel.adrollup.benchmarks.shardday.StripingCommand;
@@ -33,7 +33,7 @@ import picocli.CommandLine.Command;
       FullSizeCommand.class,
       ShardDayCommand.class,
       ServingTablesCommand.class,
-SliceCommand.class,
+      SliceCommand.class,
       DictionaryCommand.class,
       StripingCommand.class,
       IsolationCommand.class,

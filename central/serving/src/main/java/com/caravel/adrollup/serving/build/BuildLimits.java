@@ -6,8 +6,8 @@ import com.caravel.adrollup.serving.table.TupleList;
 /**
  * The resources of one build, and the sizes of a table's parts. They never affect reports' results.
  *
- * @param bytesPerEvent the size up to which an advertiser's section gets rollups. A section may
- *     take half as much again, up to 4 MB.
+ * @param bytesPerEvent the size of a section's rollups besides its base. A section may take half as
+ *     much again, up to 4 MB.
  * @param maxRowBytes the native memory for rows; more rows go to mapped temporary files
  * @param maxDictionaryBytes the encoded size of the distinct tuples of all axes. The build takes
  *     about six times as much heap.
@@ -23,7 +23,7 @@ public record BuildLimits(
     int leafKeyCount,
     int minRollupEntryCount) {
   public static final BuildLimits DEFAULT =
-      new BuildLimits(12, 512L << 20, 128 << 20, 8192, Leaf.MAX_KEY_COUNT, 512);
+      new BuildLimits(8, 512L << 20, 128 << 20, 8192, Leaf.MAX_KEY_COUNT, 512);
 
   public BuildLimits {
     if (maxDictionaryBytes > TupleList.MAX_BYTES || leafKeyCount > Leaf.MAX_KEY_COUNT) {
@@ -32,6 +32,11 @@ public record BuildLimits(
               .formatted(
                   maxDictionaryBytes, TupleList.MAX_BYTES, leafKeyCount, Leaf.MAX_KEY_COUNT));
     }
+  }
+
+  /** Returns the most rows that are summed in one piece. Up to four copies of them exist. */
+  long maxDenseRowCount() {
+    return Math.min(1 << 21, maxRowBytes / 200);
   }
 
   public BuildLimits withBytesPerEvent(double newBytesPerEvent) {

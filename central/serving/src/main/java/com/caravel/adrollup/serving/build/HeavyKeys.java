@@ -6,11 +6,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.function.LongPredicate;
 
 /**
  * Finds the keys of a rollup's iceberg: those with the largest share of the section's events or
- * costs, up to a number of keys and of entries. Not thread-safe.
+ * costs, up to a number of keys and of entries. Threads may offer keys at the same time.
  */
 final class HeavyKeys {
 
@@ -34,8 +33,15 @@ final class HeavyKeys {
     this.section = section;
   }
 
-  /** Offers a key of {@code keys} with its totals, which start at {@code sums[offset]}. */
-  void offerKey(TileKeys keys, int id, long[] sums, int offset, int keyEntryCount) {
+  /** Offers the keys with {@code ids}, each with {@code sumCount} totals in {@code sums}. */
+  synchronized void offerKeys(
+      TileKeys keys, int[] ids, long[] sums, int sumCount, int[] entryCounts) {
+    for (int key = 0; key < ids.length; key++) {
+      offerKey(keys, ids[key], sums, key * sumCount, entryCounts[key]);
+    }
+  }
+
+  private void offerKey(TileKeys keys, int id, long[] sums, int offset, int keyEntryCount) {
     double weight =
         Math.max(
             (double) sums[offset] / section.eventCount,
@@ -67,14 +73,14 @@ final class HeavyKeys {
     return Arrays.stream(maxOmittedSums).boxed().toList();
   }
 
-  /** Returns a test of whether a row of {@code entries} has one of the keys. */
-  LongPredicate createPredicate(RowLayout layout, Rows entries) {
+  /** Returns a test of whether a row has one of the keys. */
+  RowSet.RowPredicate createPredicate(RowLayout layout) {
     TileKeys keys = new TileKeys(layout.keyWordCount);
     keys.clearKeys(2 * candidates.size());
     for (Candidate candidate : candidates) {
       keys.addKey(candidate.words());
     }
-    return row -> keys.containsKey(entries, row);
+    return keys::containsKey;
   }
 
   private void omitSums(long[] sums, int offset) {

@@ -1,7 +1,10 @@
 package com.caravel.adrollup.serving.build;
 
+import com.caravel.adrollup.model.BinarySearch;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 
 /**
@@ -28,7 +31,7 @@ final class RollupSizes {
   /** By axis and depth minus 1, the code of each sampled entry. */
   private final int[][][] sample;
 
-  RollupSizes(RollupLattice lattice, RowLayout layout, Rows entries) {
+  RollupSizes(RollupLattice lattice, RowLayout layout, RowSet entries) throws IOException {
     this.lattice = lattice;
     this.layout = layout;
     keyCounts = new double[lattice.size];
@@ -62,23 +65,36 @@ final class RollupSizes {
   }
 
   /** Fills {@link #sample} with one entry from each equal part, and returns their slots. */
-  private int[] drawSample(Rows entries) {
-    RandomGenerator random = new SplittableRandom(entries.count());
+  private int[] drawSample(RowSet entries) throws IOException {
+    long count = entries.count();
+    RandomGenerator random = new SplittableRandom(count);
+    long[] rows = new long[sampleSize];
+    Arrays.setAll(
+        rows,
+        index -> random.nextLong(count * index / sampleSize, count * (index + 1) / sampleSize));
     int[] slots = new int[sampleSize];
-    for (int index = 0; index < sampleSize; index++) {
-      long row =
-          random.nextLong(
-              entries.count() * index / sampleSize, entries.count() * (index + 1) / sampleSize);
-      slots[index] = (int) entries.getWord(row, layout.keyWordCount);
-      for (int axis = 0; axis < sample.length; axis++) {
-        int code = layout.getCode(entries.getWord(row, layout.getWord(axis)), axis);
-        for (int depth = sample[axis].length; depth > 0; depth--) {
-          sample[axis][depth - 1][index] = code;
-          code = layout.axes.get(axis).getPrefixCode(code, depth, depth - 1);
-        }
+    AtomicLong visitedCount = new AtomicLong();
+    entries.visitChunks(
+        chunk -> {
+          long start = visitedCount.getAndAdd(chunk.count());
+          for (int index = BinarySearch.findFirst(sampleSize, other -> rows[other] >= start);
+              index < sampleSize && rows[index] < start + chunk.count();
+              index++) {
+            slots[index] = (int) chunk.getWord(rows[index] - start, layout.keyWordCount);
+            copyCodes(chunk, rows[index] - start, index);
+          }
+        });
+    return slots;
+  }
+
+  private void copyCodes(Rows rows, long row, int index) {
+    for (int axis = 0; axis < sample.length; axis++) {
+      int code = layout.getCode(rows.getWord(row, layout.getWord(axis)), axis);
+      for (int depth = sample[axis].length; depth > 0; depth--) {
+        sample[axis][depth - 1][index] = code;
+        code = layout.axes.get(axis).getPrefixCode(code, depth, depth - 1);
       }
     }
-    return slots;
   }
 
   /** Returns, by id, the share of the other entries that have the probe's key. */

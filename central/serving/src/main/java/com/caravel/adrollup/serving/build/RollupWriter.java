@@ -2,7 +2,6 @@ package com.caravel.adrollup.serving.build;
 
 import com.caravel.adrollup.serving.table.BlockWriter;
 import com.caravel.adrollup.serving.table.Leaf;
-import com.caravel.adrollup.serving.table.Rollup;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class RollupWriter {
   private final RowLayout layout;
   private final BuildLimits limits;
-  private final BlockWriter writer;
+
   private final LeafWriter leafWriter;
   private final TileKeys keys;
   private final List<long[]> indexRows = new ArrayList<>();
@@ -35,7 +34,7 @@ final class RollupWriter {
   RollupWriter(RowLayout layout, BuildLimits limits, BlockWriter writer) {
     this.layout = layout;
     this.limits = limits;
-    this.writer = writer;
+
     leafWriter = new LeafWriter(writer, layout.typeCount, layout.sumCount);
     keys = new TileKeys(layout.keyWordCount);
     sums = new long[Leaf.MAX_KEY_COUNT * layout.sumCount];
@@ -43,26 +42,25 @@ final class RollupWriter {
     leafCodes = new long[layout.axes.size()][Leaf.MAX_KEY_COUNT];
   }
 
+  /** Some leaves of a rollup, each with its row of the {@link LeafIndex}. */
+  record Leaves(List<long[]> indexRows, long keyCount, long entryCount) {}
+
   /**
-   * Writes the rollup of {@code rows}, whose codes have {@code depths}. Afterwards the first rows
-   * are its entries. {@code spare} has the same length, and is overwritten.
+   * Writes the leaves of {@code rows}, which it divides by the cuts from {@code firstLevel} on.
+   * Afterwards the first rows are their entries. {@code spare} has the same length, and is
+   * overwritten.
    *
    * @param newHeavyKeys is offered all keys
    */
-  Rollup writeRollup(List<Integer> depths, Rows rows, Rows spare, @Nullable HeavyKeys newHeavyKeys)
+  Leaves writeLeaves(
+      TileCutter cutter, int firstLevel, Rows rows, Rows spare, @Nullable HeavyKeys newHeavyKeys)
       throws IOException {
     heavyKeys = newHeavyKeys;
     indexRows.clear();
     keyCount = 0;
     entryCount = 0;
-    new TileCutter(
-            layout,
-            depths,
-            limits.tileKeyCount(),
-            (tile, tileSpare) -> writeTile(tile, tileSpare, rows))
-        .cutRows(rows, spare);
-    return new Rollup(
-        writer.writeRows(indexRows), keyCount, entryCount, 0, Rollup.NO_OMITTED_SUMS, depths);
+    cutter.cutRows(rows, spare, firstLevel, (tile, tileSpare) -> writeTile(tile, tileSpare, rows));
+    return new Leaves(List.copyOf(indexRows), keyCount, entryCount);
   }
 
   /** An entry replaces at least one row, so {@code output} never overtakes the unread rows. */
@@ -170,8 +168,8 @@ final class RollupWriter {
     }
     indexRows.add(leafWriter.finishLeaf(leafCodes));
     keyCount += ids.length;
-    for (int key = 0; heavyKeys != null && key < ids.length; key++) {
-      heavyKeys.offerKey(keys, ids[key], keyTotals, key * layout.sumCount, keyEntryCounts[key]);
+    if (heavyKeys != null) {
+      heavyKeys.offerKeys(keys, ids, keyTotals, layout.sumCount, keyEntryCounts);
     }
     Arrays.fill(keyTotals, 0, ids.length * layout.sumCount, 0);
     Arrays.fill(keyEntryCounts, 0, ids.length, 0);

@@ -1,14 +1,24 @@
 package com.caravel.adrollup.serving.build;
 
+import com.caravel.adrollup.engine.scan.RowPredicate;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.util.function.LongPredicate;
 
 /** A view of consecutive rows of a {@link RowLayout} in scratch space. */
-record Rows(MemorySegment words, int stride, long count) {
+record Rows(MemorySegment words, int stride, long count) implements RowSet {
   static Rows allocateRows(ScratchSpace scratch, int stride, long count) throws IOException {
     return new Rows(scratch.allocateBytes(count * stride * Long.BYTES), stride, count);
+  }
+
+  /**
+   * Returns a few rows that the collector frees. They are native like all others, so that the
+   * compiler sees one kind of segment.
+   */
+  static Rows allocateChunk(int stride, int count) {
+    return new Rows(
+        Arena.ofAuto().allocate(ValueLayout.JAVA_LONG, (long) count * stride), stride, count);
   }
 
   long getWord(long row, int word) {
@@ -25,14 +35,23 @@ record Rows(MemorySegment words, int stride, long count) {
     }
   }
 
-  /** Copies the rows that satisfy {@code predicate} to {@code target}, which has room for them. */
-  void copyMatchingRows(LongPredicate predicate, Rows target) {
-    long targetRow = 0;
+  /**
+   * Copies the rows that pass {@code predicate} to target from {@code start}, and returns their
+   * end.
+   */
+  long copyMatchingRows(RowPredicate predicate, Rows target, long start) {
+    long targetRow = start;
     for (long row = 0; row < count; row++) {
-      if (predicate.test(row)) {
+      if (predicate.acceptsRow(this, row)) {
         copyRow(row, target, targetRow++);
       }
     }
+    return targetRow;
+  }
+
+  @Override
+  public void visitChunks(ChunkVisitor visitor) throws IOException {
+    visitor.visitChunk(this);
   }
 
   /** Returns a view of the rows [start, end). */

@@ -11,7 +11,7 @@ import java.util.Objects;
 
 /**
  * Allocates the large arrays of one build: in native memory up to a limit, and beyond it in mapped
- * temporary files, whose pages the kernel can evict. Not thread-safe.
+ * temporary files, whose pages the kernel can evict. Thread-safe.
  */
 final class ScratchSpace implements AutoCloseable {
   private final Disk disk;
@@ -25,7 +25,7 @@ final class ScratchSpace implements AutoCloseable {
     freeMemoryBytes = maxMemoryBytes;
   }
 
-  MemorySegment allocateBytes(long byteCount) throws IOException {
+  synchronized MemorySegment allocateBytes(long byteCount) throws IOException {
     if (byteCount > freeMemoryBytes) {
       MappedFile file = disk.mapTemporary(path, byteCount);
       MemorySegment segment = file.segment();
@@ -44,12 +44,12 @@ final class ScratchSpace implements AutoCloseable {
     return segment;
   }
 
-  void freeBytes(MemorySegment segment) {
+  synchronized void freeBytes(MemorySegment segment) {
     Objects.requireNonNull(releaseActions.remove(segment)).run();
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     List.copyOf(releaseActions.keySet()).forEach(this::freeBytes);
   }
 }

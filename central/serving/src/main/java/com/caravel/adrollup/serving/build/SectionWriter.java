@@ -8,6 +8,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class SectionWriter {
-  /** A small section's base takes most of its budget, so it gets half as much again, up to this. */
+  /** A small section's rollups are nearly as large as its base, so it gets up to this much more. */
   private static final long MAX_EXTRA_BYTES = 4 << 20;
 
   /** The types that together have at most this share of the entries get a base of their own. */
@@ -36,8 +39,11 @@ final class SectionWriter {
   private final ScratchSpace scratch;
   private final RollupWriter rollupWriter;
 
-  /** By distance from the base rollup, the space for a rollup's rows. Element 0 is the spare. */
-  private final Map<Integer, Rows> buffers = new HashMap<>();
+  private final LargeRollupWriter largeWriter;
+  private final DenseBuffer spare;
+
+  /** By distance from the base rollup, the space for a rollup's rows. */
+  private final Map<Integer, DenseBuffer> buffers = new HashMap<>();
 
   private final List<Rollup> rollups = new ArrayList<>();
 
@@ -53,42 +59,48 @@ final class SectionWriter {
       RollupLattice lattice,
       BuildLimits limits,
       BlockWriter writer,
-      ScratchSpace scratch) {
+      ScratchSpace scratch,
+      Executor helpers) {
     this.layout = layout;
     this.lattice = lattice;
     this.limits = limits;
     this.writer = writer;
     this.scratch = scratch;
     rollupWriter = new RollupWriter(layout, limits, writer);
+    largeWriter = new LargeRollupWriter(layout, limits, writer, scratch, helpers);
+    spare = new DenseBuffer(scratch, layout.stride);
   }
 
-  /** Writes the section of {@code rows}, which it overwrites. Returns the offset of its rollups. */
-  long writeSection(Rows rows, SectionTotals section) throws IOException {
+  /** Writes the section of {@code rows}, which it consumes. Returns the offset of its rollups. */
+  long writeSection(RowSet rows, SectionTotals section) throws IOException {
     rollups.clear();
     double budgetBytes = limits.bytesPerEvent() * section.eventCount;
-    double endOffset =
-        writer.getPosition() + budgetBytes + Math.min(budgetBytes / 2, MAX_EXTRA_BYTES);
-    Rows entries = writeRollup(lattice.getBaseId(), rows, null);
-    if (entries.count() >= limits.minRollupEntryCount() && writer.getPosition() < endOffset) {
+    RowSet entries = writeRows(lattice.getBaseId(), rows, 0);
+    if (entries.count() >= limits.minRollupEntryCount() && budgetBytes > 0) {
       writeRareTypes(entries);
       RollupSizes sizes = new RollupSizes(lattice, layout, entries);
       RollupSelection selection =
-          new RollupSelection(lattice, sizes, Math.max(0, endOffset - writer.getPosition()));
+          new RollupSelection(
+              lattice, sizes, budgetBytes + Math.min(budgetBytes / 2, MAX_EXTRA_BYTES));
       List<Integer> ids = selection.chooseRollups();
       Map<Integer, List<Integer>> childIds =
           ids.stream().collect(Collectors.groupingBy(id -> findParent(id, ids, sizes)));
       writeChildren(
           lattice.getBaseId(), entries, new Choice(section, sizes, selection, childIds), 1);
     }
+    releaseRows(entries);
     return writer.writeRows(rollups.stream().map(Rollup::toRow).toList());
   }
 
   /** Copies the base's rare event types, so that a report of only those reads few keys. */
-  private void writeRareTypes(Rows entries) throws IOException {
+  private void writeRareTypes(RowSet entries) throws IOException {
     long[] counts = new long[layout.typeCount];
-    for (long row = 0; row < entries.count(); row++) {
-      counts[layout.getTypeIndex(entries, row)]++;
-    }
+    entries.visitChunks(
+        chunk -> {
+          for (long row = 0; row < chunk.count(); row++) {
+            counts[layout.getTypeIndex(chunk, row)]++;
+          }
+        });
     long rareCount = 0;
     long omittedTypeMask = 0;
     for (int typeIndex = 0; typeIndex < counts.length; typeIndex++) {
@@ -100,10 +112,12 @@ final class SectionWriter {
     }
     if (rareCount > 0 && entries.count() >= (long) RARE_TYPE_DIVISOR * limits.leafKeyCount()) {
       long mask = omittedTypeMask;
-      Rows rows = getBuffer(1, rareCount);
-      entries.copyMatchingRows(
-          row -> ((mask >>> layout.getTypeIndex(entries, row)) & 1) == 0, rows);
-      var _ = writeRollup(lattice.getBaseId(), rows, null);
+      writeSubset(
+          lattice.getBaseId(),
+          entries,
+          (chunk, row) -> ((mask >>> layout.getTypeIndex(chunk, row)) & 1) == 0,
+          rareCount,
+          1);
       rollups.add(rollups.removeLast().withOmissions(mask, Rollup.NO_OMITTED_SUMS));
     }
   }
@@ -115,23 +129,31 @@ final class SectionWriter {
         .orElse(lattice.getBaseId());
   }
 
-  private void writeChildren(int id, Rows entries, Choice choice, int level) throws IOException {
+  private void writeChildren(int id, RowSet entries, Choice choice, int level) throws IOException {
     for (int childId : choice.childIds().getOrDefault(id, List.of())) {
-      Rows rows = getBuffer(level, entries.count());
-      rows.words().copyFrom(entries.words());
-      layout.shortenKeys(rows, lattice.depths[id], lattice.depths[childId]);
+
       HeavyKeys heavyKeys = createHeavyKeys(childId, choice);
-      Rows childEntries = writeRollup(childId, rows, heavyKeys);
+      RowSet childEntries =
+          writeRollup(
+              childId,
+              entries,
+              rows -> layout.shortenKeys(rows, lattice.depths[id], lattice.depths[childId]),
+              heavyKeys,
+              level);
       if (heavyKeys != null
           && heavyKeys.getKeyCount() > 0
           && (long) MIN_KEYS_PER_ICEBERG_KEY * heavyKeys.getKeyCount()
               <= rollups.getLast().keyCount()) {
-        Rows heavyRows = getBuffer(level + 1, heavyKeys.getEntryCount());
-        childEntries.copyMatchingRows(heavyKeys.createPredicate(layout, childEntries), heavyRows);
-        var _ = writeRollup(childId, heavyRows, null);
+        writeSubset(
+            childId,
+            childEntries,
+            heavyKeys.createPredicate(layout),
+            heavyKeys.getEntryCount(),
+            level + 1);
         rollups.add(rollups.removeLast().withOmissions(0, heavyKeys.listMaxOmittedSums()));
       }
       writeChildren(childId, childEntries, choice, level + 1);
+      releaseRows(childEntries);
     }
   }
 
@@ -151,23 +173,81 @@ final class SectionWriter {
     return new HeavyKeys(keyCount, maxEntryCount, choice.section());
   }
 
-  /** Returns the rollup's entries. */
-  private Rows writeRollup(int id, Rows rows, @Nullable HeavyKeys heavyKeys) throws IOException {
-    rollups.add(
-        rollupWriter.writeRollup(
-            lattice.listDepths(id), rows, getBuffer(0, rows.count()), heavyKeys));
-    return rows.sliceRows(0, rollups.getLast().entryCount());
+  /** Writes the {@code rowCount} rows of {@code source} that {@code predicate} accepts. */
+  private void writeSubset(
+      int id, RowSet source, RowSet.RowPredicate predicate, long rowCount, int level)
+      throws IOException {
+    if (rowCount <= limits.maxDenseRowCount()) {
+      Rows rows = getBuffer(level).reserveRows(rowCount, 0);
+      AtomicLong count = new AtomicLong();
+      source.visitChunks(
+          chunk -> count.setPlain(chunk.copyMatchingRows(predicate, rows, count.getPlain())));
+      var _ = writeDense(id, rows, null);
+      return;
+    }
+    List<PackedRows> subset = RowScatter.createTargets(1, layout, scratch);
+    RowScatter scatter = new RowScatter(subset, layout.stride);
+    source.visitChunks(
+        chunk -> {
+          for (long row = 0; row < chunk.count(); row++) {
+            if (predicate.acceptsRow(chunk, row)) {
+              scatter.addRow(0, chunk, row);
+            }
+          }
+        });
+    scatter.flushBuffers();
+    releaseRows(writeRows(id, subset.getFirst(), level));
   }
 
-  private Rows getBuffer(int level, long rowCount) throws IOException {
-    Rows buffer = buffers.get(level);
-    if (buffer == null || buffer.count() < rowCount) {
-      if (buffer != null) {
-        scratch.freeBytes(buffer.words());
-      }
-      buffer = Rows.allocateRows(scratch, layout.stride, rowCount + rowCount / 8);
-      buffers.put(level, buffer);
+  /** Writes the rollup of {@code rows}, which it consumes, and returns its entries. */
+  private RowSet writeRows(int id, RowSet rows, int level) throws IOException {
+    RowSet entries =
+        rows instanceof Rows dense
+            ? writeDense(id, dense, null)
+            : writeRollup(id, rows, _ -> {}, null, level);
+    releaseRows(rows);
+    return entries;
+  }
+
+  /** Writes the rollup of a copy of {@code source} with other keys, and returns its entries. */
+  private RowSet writeRollup(
+      int id, RowSet source, Consumer<Rows> keyMapper, @Nullable HeavyKeys heavyKeys, int level)
+      throws IOException {
+    if (source instanceof PackedRows packed && packed.count() > limits.maxDenseRowCount()) {
+      LargeRollupWriter.Result result =
+          largeWriter.writeRollup(lattice.listDepths(id), packed, keyMapper, heavyKeys);
+      rollups.add(result.rollup());
+      return result.entries();
     }
-    return buffer.sliceRows(0, rowCount);
+    Rows rows = getBuffer(level).loadRows(source);
+    keyMapper.accept(rows);
+    return writeDense(id, rows, heavyKeys);
+  }
+
+  /** Returns the rollup's entries, which replace {@code rows}. */
+  private Rows writeDense(int id, Rows rows, @Nullable HeavyKeys heavyKeys) throws IOException {
+    List<Integer> depths = lattice.listDepths(id);
+    TileCutter cutter = new TileCutter(layout, depths, limits.tileKeyCount());
+    RollupWriter.Leaves leaves =
+        rollupWriter.writeLeaves(cutter, 0, rows, spare.reserveRows(rows.count(), 0), heavyKeys);
+    rollups.add(
+        new Rollup(
+            writer.writeRows(leaves.indexRows()),
+            leaves.keyCount(),
+            leaves.entryCount(),
+            0,
+            Rollup.NO_OMITTED_SUMS,
+            depths));
+    return rows.sliceRows(0, leaves.entryCount());
+  }
+
+  private DenseBuffer getBuffer(int level) {
+    return buffers.computeIfAbsent(level, _ -> new DenseBuffer(scratch, layout.stride));
+  }
+
+  private static void releaseRows(RowSet rows) {
+    if (rows instanceof PackedRows packed) {
+      packed.releaseRows();
+    }
   }
 }

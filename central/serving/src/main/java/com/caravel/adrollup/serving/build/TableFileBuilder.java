@@ -1,6 +1,7 @@
 package com.caravel.adrollup.serving.build;
 
 import com.caravel.adrollup.engine.result.LongIndex;
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.serving.table.Axis;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -54,13 +56,21 @@ public final class TableFileBuilder implements Closeable {
   private final List<Axis> axes;
   private final List<TupleInterner> interners = new ArrayList<>();
   private final ScratchSpace scratch;
-  private final StagedRows stagedRows;
+  private final Executor helpers;
+  private final PackedRows stagedRows;
+  private final PackedRows.Codec stagingCodec = new PackedRows.Codec(0);
   private final LongIndex advertisers = new LongIndex();
   private final List<SectionTotals> totals = new ArrayList<>();
   private boolean finished;
 
-  /** Creates a builder of the file at {@code path}, whose directory must exist. */
-  public TableFileBuilder(Disk disk, String path, TableSpec spec, BuildLimits limits) {
+  /**
+   * Creates a builder of the file at {@code path}, whose directory must exist.
+   *
+   * @param helpers runs parts of a large build on other threads, or drops them
+   */
+  public TableFileBuilder(
+      Disk disk, String path, TableSpec spec, BuildLimits limits, Executor helpers) {
+    this.helpers = helpers;
     this.disk = disk;
     this.path = path;
     this.spec = spec;
@@ -68,7 +78,7 @@ public final class TableFileBuilder implements Closeable {
     axes = Axis.listAxes(spec.dimensions());
     axes.forEach(_ -> interners.add(new TupleInterner()));
     scratch = new ScratchSpace(disk, path + ".tmp", limits.maxRowBytes());
-    stagedRows = new StagedRows(scratch);
+    stagedRows = new PackedRows(new BlockStore(scratch), 0, FIRST_AXIS_COLUMN + axes.size());
   }
 
   public void addRows(InputRows rows) throws IOException {
@@ -76,7 +86,7 @@ public final class TableFileBuilder implements Closeable {
     Arrays.setAll(tupleIds, axis -> interners.get(axis).internTuples(rows.tuples().get(axis + 1)));
     checkDictionarySize();
     int[] sections = Arrays.stream(rows.listAdvertisers()).mapToInt(this::findSection).toArray();
-    int blockSize = Math.min(StagedRows.MAX_BLOCK_ROW_COUNT, rows.rowCount());
+    int blockSize = Math.min(PackedRows.MAX_BLOCK_ROW_COUNT, rows.rowCount());
     int firstSumColumn = FIRST_AXIS_COLUMN + axes.size();
     long[][] columns = new long[firstSumColumn + ALL_SUMS.size()][blockSize];
     int firstCell = InputRows.findCell(spec.fromMs());
@@ -111,7 +121,7 @@ public final class TableFileBuilder implements Closeable {
           columns[firstSumColumn + sum][index] = isCoarse ? SumSpec.toCoarseValue(value) : value;
         }
       }
-      stagedRows.addBlock(columns, count);
+      stagingCodec.writeColumns(columns, count, stagedRows);
     }
   }
 
@@ -170,15 +180,18 @@ public final class TableFileBuilder implements Closeable {
     boolean hasCoarseSums = totals.stream().anyMatch(SectionTotals::hasCoarseSums);
     List<SumSpec> sums = ALL_SUMS.stream().filter(sum -> hasCoarseSums || !sum.coarse()).toList();
     RowLayout layout = new RowLayout(codes, TYPES.size(), spec.countCells(), sums.size());
-    Rows rows = sortByAdvertiser(layout);
+    List<? extends RowSet> rows =
+        stagedRows.count() > limits.maxDenseRowCount()
+            ? packSections(layout)
+            : sortSections(layout);
+    stagedRows.releaseRows();
     RollupLattice lattice = new RollupLattice(codes, findPartitionAxis());
-    SectionWriter sectionWriter = new SectionWriter(layout, lattice, limits, writer, scratch);
+    SectionWriter sectionWriter =
+        new SectionWriter(layout, lattice, limits, writer, scratch, helpers);
     List<Section> sections = new ArrayList<>();
-    long start = 0;
-    for (SectionTotals section : totals) {
-      Rows sectionRows = rows.sliceRows(start, start + section.rowCount);
-      sections.add(section.toSection(sectionWriter.writeSection(sectionRows, section)));
-      start += section.rowCount;
+    for (int index = 0; index < totals.size(); index++) {
+      SectionTotals section = totals.get(index);
+      sections.add(section.toSection(sectionWriter.writeSection(rows.get(index), section)));
     }
     sections.sort(Comparator.comparingLong(Section::advertiser));
     return new TableMetadata(
@@ -191,51 +204,111 @@ public final class TableFileBuilder implements Closeable {
         writer.writeBlock(new long[0][], 0, attachment, attachment.length));
   }
 
-  /** Returns the axis that divides this table from others, or -1. */
+  /**
+   * Returns the axis that all reports of this table read, or -1. Those without publishers read the
+   * summary of a table that is partitioned by them.
+   */
   private int findPartitionAxis() {
-    return IntStream.range(0, spec.partition().count() > 1 ? axes.size() : 0)
+    boolean hasSummary =
+        spec.partition().count() > 1 && spec.partition().dimension() == Dimension.PUBLISHER;
+    return IntStream.range(0, hasSummary ? axes.size() : 0)
         .filter(axis -> axes.get(axis).dimensions().contains(spec.partition().dimension()))
         .findFirst()
         .orElse(-1);
   }
 
-  /** Returns the staged rows with their final codes, in the order of {@link #totals}. */
-  private Rows sortByAdvertiser(RowLayout layout) throws IOException {
-    long[] cursors = new long[totals.size() + 1];
-    for (int section = 0; section < totals.size(); section++) {
-      cursors[section + 1] = cursors[section] + totals.get(section).rowCount;
+  /** Returns the dense rows of each of {@link #totals}. */
+  private List<Rows> sortSections(RowLayout layout) throws IOException {
+    Rows rows = Rows.allocateRows(scratch, layout.stride, stagedRows.count());
+    List<Rows> sections = new ArrayList<>();
+    long start = 0;
+    for (SectionTotals section : totals) {
+      sections.add(rows.sliceRows(start, start + section.rowCount));
+      start += section.rowCount;
     }
-    Rows rows = Rows.allocateRows(scratch, layout.stride, cursors[totals.size()]);
-    stagedRows.drainBlocks(block -> copyBlock(block, layout, cursors, rows));
-    return rows;
-  }
-
-  private void copyBlock(Block block, RowLayout layout, long[] cursors, Rows target) {
-    int count = block.getRowCount();
-    long[][] words = new long[layout.stride][];
-    Arrays.setAll(words, word -> word < layout.keyWordCount ? new long[count] : new long[0]);
-    for (int axis = 0; axis < axes.size(); axis++) {
-      long[] ids = block.readColumn(FIRST_AXIS_COLUMN + axis);
-      long[] keyWords = words[layout.getWord(axis)];
-      int[] codesById = layout.axes.get(axis).codesById;
-      for (int row = 0; row < count; row++) {
-        keyWords[row] = layout.setCode(keyWords[row], axis, codesById[(int) ids[row]]);
+    long[] cursors = new long[totals.size()];
+    StagedReader reader = new StagedReader(layout);
+    for (int index = 0; index < stagedRows.countBlocks(); index++) {
+      Rows chunk = reader.readChunk(index);
+      for (int row = 0; row < chunk.count(); row++) {
+        int section = reader.sections[row];
+        chunk.copyRow(row, sections.get(section), cursors[section]++);
       }
     }
-    words[layout.keyWordCount] = block.readColumn(SLOT_COLUMN);
-    for (int sum = 0; sum < layout.sumCount; sum++) {
-      words[layout.keyWordCount + 1 + sum] =
-          block.readColumn(FIRST_AXIS_COLUMN + axes.size() + sum);
+    return sections;
+  }
+
+  /** Returns the packed rows of each of {@link #totals}. */
+  private List<PackedRows> packSections(RowLayout layout) throws IOException {
+    List<PackedRows> sections = RowScatter.createTargets(totals.size(), layout, scratch);
+    SharedTasks.runAll(
+        helpers,
+        stagedRows.countBlocks(),
+        tasks -> {
+          StagedReader reader = new StagedReader(layout);
+          RowScatter scatter = new RowScatter(sections, layout.stride);
+          for (int index = tasks.getAsInt(); index >= 0; index = tasks.getAsInt()) {
+            Rows chunk = reader.readChunk(index);
+            for (int row = 0; row < chunk.count(); row++) {
+              scatter.addRow(reader.sections[row], chunk, row);
+            }
+          }
+          scatter.flushBuffers();
+        });
+    return sections;
+  }
+
+  /** Gives staged rows their final codes. Not thread-safe. */
+  private final class StagedReader {
+    /** The section of each row of the last chunk. */
+    final int[] sections;
+
+    private final RowLayout layout;
+    private final Block block = new Block();
+    private final int[] ids;
+    private final long[] words;
+    private final Rows buffer;
+
+    StagedReader(RowLayout layout) {
+      this.layout = layout;
+      int capacity = Math.clamp(stagedRows.count(), 1, PackedRows.MAX_BLOCK_ROW_COUNT);
+      sections = new int[capacity];
+      ids = new int[capacity];
+      words = new long[capacity];
+      buffer = Rows.allocateChunk(layout.stride, capacity);
     }
-    long[] sections = block.readColumn(ADVERTISER_COLUMN);
-    int exactWordCount = layout.keyWordCount + 1 + SumSpec.INPUT_SUMS.size();
-    for (int row = 0; row < count; row++) {
-      int section = (int) sections[row];
-      long targetRow = cursors[section]++;
-      // New scratch space holds zeros, which a section without coarse sums keeps.
-      int wordCount = totals.get(section).hasCoarseSums() ? layout.stride : exactWordCount;
-      for (int word = 0; word < wordCount; word++) {
-        target.setWord(targetRow, word, words[word][row]);
+
+    Rows readChunk(int index) {
+      int count = stagedRows.loadBlock(index, block).getRowCount();
+      Rows chunk = buffer.sliceRows(0, count);
+      block.readInts(ADVERTISER_COLUMN, sections);
+      for (int word = 0; word < layout.stride; word++) {
+        int sum = word - layout.keyWordCount - 1;
+        if (word < layout.keyWordCount) {
+          readKeys(word, count);
+        } else {
+          block.readLongs(
+              sum < 0 ? SLOT_COLUMN : FIRST_AXIS_COLUMN + axes.size() + sum, 0, count, words);
+        }
+        boolean isCoarse = sum >= 0 && ALL_SUMS.get(sum).coarse();
+        for (int row = 0; row < count; row++) {
+          chunk.setWord(
+              row, word, isCoarse && !totals.get(sections[row]).hasCoarseSums() ? 0 : words[row]);
+        }
+      }
+      return chunk;
+    }
+
+    private void readKeys(int word, int count) {
+      Arrays.fill(words, 0, count, 0);
+      for (int axis = 0; axis < axes.size(); axis++) {
+        if (layout.getWord(axis) == word) {
+          block.readInts(FIRST_AXIS_COLUMN + axis, ids);
+          int[] codesById = layout.axes.get(axis).codesById;
+          for (int row = 0; row < count; row++) {
+            words[row] = layout.setCode(words[row], axis, codesById[ids[row]]);
+          }
+        }
       }
     }
   }

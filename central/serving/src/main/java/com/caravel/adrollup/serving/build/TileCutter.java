@@ -1,21 +1,21 @@
 package com.caravel.adrollup.serving.build;
 
-import com.caravel.adrollup.engine.result.LongIndex;
 import com.caravel.adrollup.model.BinarySearch;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a rollup's rows into tiles of a bounded number of keys. The first axis is cut into
  * stripes, between values of its first column, and the second cuts each stripe. A tile that is
  * still too large is cut on each axis in turn. All cuts are {@linkplain AxisCodes#findBranch
- * branches of a trie}. Not thread-safe.
+ * branches of a trie}. Immutable.
  */
 final class TileCutter {
   private static final int SAMPLED_KEYS_PER_TILE = 256;
-  private static final int MAX_SAMPLE_SIZE = 1 << 20;
+  private static final int MAX_SAMPLE_SIZE = 1 << 18;
 
   /** Receives the tiles in order. */
   interface TileConsumer {
@@ -26,82 +26,77 @@ final class TileCutter {
   private final RowLayout layout;
   private final List<Integer> depths;
   private final int tileKeyCount;
-  private final TileConsumer consumer;
 
   /** The axis of each level of cuts. */
   private final int[] cutAxes;
 
-  TileCutter(RowLayout layout, List<Integer> depths, int tileKeyCount, TileConsumer consumer) {
+  TileCutter(RowLayout layout, List<Integer> depths, int tileKeyCount) {
     this.layout = layout;
     this.depths = depths;
     this.tileKeyCount = tileKeyCount;
-    this.consumer = consumer;
     int[] axes = IntStream.range(0, depths.size()).filter(axis -> depths.get(axis) > 0).toArray();
     cutAxes = IntStream.concat(Arrays.stream(axes), Arrays.stream(axes).limit(1)).toArray();
   }
 
-  /** Passes the tiles of {@code rows} to the consumer. {@code spare} has the same length. */
-  void cutRows(Rows rows, Rows spare) throws IOException {
-    cutRows(rows, spare, 0);
+  int countLevels() {
+    return cutAxes.length;
   }
 
-  private void cutRows(Rows rows, Rows spare, int level) throws IOException {
-    if (rows.count() <= tileKeyCount || level == cutAxes.length) {
-      consumer.acceptTile(rows, spare);
-      return;
+  /**
+   * Passes the tiles of {@code rows} to the consumer, by the cuts from {@code firstLevel} on.
+   * {@code spare} has the same length.
+   */
+  void cutRows(Rows rows, Rows spare, int firstLevel, TileConsumer consumer) throws IOException {
+    Cuts cuts = null;
+    if (rows.count() > tileKeyCount && firstLevel < cutAxes.length) {
+      Sample sample = createSample(rows.count());
+      sample.addRows(rows);
+      cuts = findCuts(sample, firstLevel);
     }
-    int axis = cutAxes[level];
-    long sampleStep =
-        Long.highestOneBit(
-            Math.max(
-                1, Math.max(tileKeyCount / SAMPLED_KEYS_PER_TILE, rows.count() / MAX_SAMPLE_SIZE)));
-    int[] sample = sampleCodes(rows, axis, sampleStep);
-    double tileCount = (double) sample.length * sampleStep / tileKeyCount;
-    if (tileCount <= 1) {
+    if (cuts == null) {
       consumer.acceptTile(rows, spare);
-      return;
-    }
-    boolean cutsStripes = level == 0 && cutAxes.length > 2 && countFirstValues(cutAxes[1]) > 1;
-    double partCount =
-        cutsStripes
-            ? Math.max(Math.sqrt(tileCount), tileCount / countFirstValues(cutAxes[1]))
-            : tileCount;
-    IntStream.Builder cuts = IntStream.builder();
-    addCuts(sample, 0, sample.length, sample.length / partCount, level, cuts);
-    int[] firstCodes = cuts.build().toArray();
-    if (firstCodes.length == 0) {
-      cutRows(rows, spare, level + 1);
       return;
     }
     long start = 0;
-    for (long end : scatterRows(rows, spare, axis, firstCodes)) {
+    for (long end : scatterRows(rows, spare, cuts)) {
       if (end > start) {
-        cutRows(spare.sliceRows(start, end), rows.sliceRows(start, end), level + 1);
+        cutRows(spare.sliceRows(start, end), rows.sliceRows(start, end), cuts.level + 1, consumer);
       }
       start = end;
     }
   }
 
-  private int countFirstValues(int axis) {
-    return layout.axes.get(axis).countCodes(1);
+  Sample createSample(long rowCount) {
+    return new Sample(
+        Long.highestOneBit(
+            Math.max(
+                1, Math.max(tileKeyCount / SAMPLED_KEYS_PER_TILE, rowCount / MAX_SAMPLE_SIZE))));
   }
 
-  /** Returns the sorted codes of about one in {@code step} of the distinct keys. */
-  private int[] sampleCodes(Rows rows, int axis, long step) {
-    LongIndex hashes = new LongIndex();
-    IntStream.Builder codes = IntStream.builder();
-    for (long row = 0; row < rows.count(); row++) {
-      long hash = 0;
-      for (int word = 0; word < layout.keyWordCount; word++) {
-        long key = hash ^ rows.getWord(row, word);
-        hash = (key ^ (key >>> 31)) * 0x9E3779B97F4A7C15L;
-        hash = (hash ^ (hash >>> 29)) * 0xD6E8FEB86659FD93L;
-      }
-      if (((hash >>> 32) & (step - 1)) == 0 && hashes.size() == hashes.internKey(hash)) {
-        codes.add(layout.getCode(rows.getWord(row, layout.getWord(axis)), axis));
+  /**
+   * Returns the cuts of the first level from {@code firstLevel} that has any, or null for a tile.
+   */
+  @Nullable Cuts findCuts(Sample sample, int firstLevel) {
+    double tileCount = (double) sample.keys.size() * sample.step / tileKeyCount;
+    for (int level = firstLevel; tileCount > 1 && level < cutAxes.length; level++) {
+      int[] codes = sample.listCodes(cutAxes[level]);
+      boolean cutsStripes = level == 0 && cutAxes.length > 2 && countFirstValues(cutAxes[1]) > 1;
+      double partCount =
+          cutsStripes
+              ? Math.max(Math.sqrt(tileCount), tileCount / countFirstValues(cutAxes[1]))
+              : tileCount;
+      IntStream.Builder cuts = IntStream.builder();
+      addCuts(codes, 0, codes.length, codes.length / partCount, level, cuts);
+      int[] firstCodes = cuts.build().toArray();
+      if (firstCodes.length > 0) {
+        return new Cuts(level, firstCodes);
       }
     }
-    return codes.build().sorted().toArray();
+    return null;
+  }
+
+  private int countFirstValues(int axis) {
+    return layout.axes.get(axis).countCodes(1);
   }
 
   /** Adds, ascending, the cuts that divide sample[start, end) into parts of at most maxSize. */
@@ -125,30 +120,88 @@ final class TileCutter {
   }
 
   /** Copies the rows to {@code target} in order of their parts, and returns the parts' ends. */
-  private long[] scatterRows(Rows rows, Rows target, int axis, int[] firstCodes) {
-    int[] bounds = Arrays.copyOf(firstCodes, 2 * Integer.highestOneBit(firstCodes.length));
-    Arrays.fill(bounds, firstCodes.length, bounds.length, Integer.MAX_VALUE);
-    int word = layout.getWord(axis);
-    long[] cursors = new long[firstCodes.length + 2];
+  private static long[] scatterRows(Rows rows, Rows target, Cuts cuts) {
+    long[] cursors = new long[cuts.countParts() + 1];
     for (long row = 0; row < rows.count(); row++) {
-      cursors[1 + findPart(bounds, layout.getCode(rows.getWord(row, word), axis))]++;
+      cursors[1 + cuts.findPart(rows, row)]++;
     }
     for (int part = 1; part < cursors.length; part++) {
       cursors[part] += cursors[part - 1];
     }
     for (long row = 0; row < rows.count(); row++) {
-      int part = findPart(bounds, layout.getCode(rows.getWord(row, word), axis));
-      rows.copyRow(row, target, cursors[part]++);
+      rows.copyRow(row, target, cursors[cuts.findPart(rows, row)]++);
     }
     return cursors;
   }
 
-  /** Counts the {@code bounds} that are at most {@code code}, without branches. */
-  private static int findPart(int[] bounds, int code) {
-    int part = 0;
-    for (int step = bounds.length / 2; step > 0; step /= 2) {
-      part += step & ~((code - bounds[part + step - 1]) >> (Integer.SIZE - 1));
+  /** About one in {@link #step} of the distinct keys of some rows. Threads may add rows at once. */
+  final class Sample {
+    private final long step;
+    private final TileKeys keys = new TileKeys(layout.keyWordCount);
+
+    private Sample(long step) {
+      this.step = step;
+      keys.clearKeys(SAMPLED_KEYS_PER_TILE);
     }
-    return part;
+
+    void addRows(Rows rows) {
+      for (long row = 0; row < rows.count(); row++) {
+        long hash = 0;
+        for (int word = 0; word < layout.keyWordCount; word++) {
+          long key = hash ^ rows.getWord(row, word);
+          hash = (key ^ (key >>> 31)) * 0x9E3779B97F4A7C15L;
+          hash = (hash ^ (hash >>> 29)) * 0xD6E8FEB86659FD93L;
+        }
+        if (((hash >>> 32) & (step - 1)) == 0) {
+          addKey(rows, row);
+        }
+      }
+    }
+
+    private synchronized void addKey(Rows rows, long row) {
+      var _ = keys.internKey(rows, row);
+    }
+
+    /** Returns each key's code, ascending. */
+    private int[] listCodes(int axis) {
+      int[] codes = new int[keys.size()];
+      Arrays.setAll(codes, id -> layout.getCode(keys.getWord(id, layout.getWord(axis)), axis));
+      Arrays.sort(codes);
+      return codes;
+    }
+  }
+
+  /** The cuts of one level. Immutable. */
+  final class Cuts {
+    final int level;
+    private final int axis;
+    private final int word;
+    private final int partCount;
+
+    /** The first code of each part but the first, padded to a power of 2. */
+    private final int[] bounds;
+
+    private Cuts(int level, int[] firstCodes) {
+      this.level = level;
+      axis = cutAxes[level];
+      word = layout.getWord(axis);
+      partCount = firstCodes.length + 1;
+      bounds = Arrays.copyOf(firstCodes, 2 * Integer.highestOneBit(firstCodes.length));
+      Arrays.fill(bounds, firstCodes.length, bounds.length, Integer.MAX_VALUE);
+    }
+
+    int countParts() {
+      return partCount;
+    }
+
+    /** Counts the bounds that are at most the row's code, without branches. */
+    int findPart(Rows rows, long row) {
+      int code = layout.getCode(rows.getWord(row, word), axis);
+      int part = 0;
+      for (int step = bounds.length / 2; step > 0; step /= 2) {
+        part += step & ~((code - bounds[part + step - 1]) >> (Integer.SIZE - 1));
+      }
+      return part;
+    }
   }
 }

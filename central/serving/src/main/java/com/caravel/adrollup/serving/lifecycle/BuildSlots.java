@@ -3,6 +3,7 @@ package com.caravel.adrollup.serving.lifecycle;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.MemoryBudget;
 import com.caravel.adrollup.transport.WorkerPool;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Admits a node's builds, verifications and copies, by their number and their heap. Those that
@@ -21,9 +22,15 @@ final class BuildSlots {
   private final long maxBytes = MemoryBudget.TABLE_BUILDS.getBytes();
   private final int maxJobCount;
   private final int[] jobCounts = new int[LANE_COUNT];
+  private final EventLoop loop;
+
+  /** The jobs of both lanes, and their helpers. */
+  private final AtomicInteger threadCount = new AtomicInteger();
+
   private long usedBytes;
 
   BuildSlots(EventLoop loop) {
+    this.loop = loop;
     maxJobCount = Math.max(1, loop.getParallelism(WorkerPool.TABLE_BUILD) / LANE_COUNT);
   }
 
@@ -42,12 +49,35 @@ final class BuildSlots {
       return false;
     }
     jobCounts[lane]++;
+    threadCount.incrementAndGet();
     usedBytes += heapBytes;
     return true;
   }
 
   void release(boolean isNewest, long heapBytes) {
     jobCounts[isNewest ? 1 : 0]--;
+    threadCount.decrementAndGet();
     usedBytes -= heapBytes;
+  }
+
+  /**
+   * Runs part of a job on a further thread if few are busy, and otherwise drops it. Thread-safe.
+   */
+  void offerHelper(Runnable task) {
+    if (threadCount.incrementAndGet() > maxJobCount) {
+      threadCount.decrementAndGet();
+      return;
+    }
+    var _ =
+        loop.offload(
+            WorkerPool.TABLE_BUILD,
+            () -> {
+              try {
+                task.run();
+              } finally {
+                threadCount.decrementAndGet();
+              }
+              return true;
+            });
   }
 }

@@ -34,8 +34,8 @@ public final class DayLayout {
 
   private static final int MAX_PARTITIONS_PER_NODE = 2;
 
-  /** Three nodes cannot answer all summary reports of an advertiser with more partitions. */
-  private static final int PARTITIONS_PER_DAY_GROUP = 16;
+  /** Each partition of a summary repeats the groups that have no campaign, so there are few. */
+  private static final int PARTITIONS_PER_SUMMARY_PARTITION = 16;
 
   /**
    * Everything that decides a layout.
@@ -143,12 +143,12 @@ public final class DayLayout {
       int bucket = TableSlot.findBucket(advertiser);
       return hasBucket(bucket) ? List.of(TableSlot.ofBucket(bucket)) : List.of();
     }
-    int dayGroup =
-        Math.floorMod(
-            dayStartMs / TableKey.DAY_MS, Math.max(1, partitionCount / PARTITIONS_PER_DAY_GROUP));
-    return fitsSummary
-        ? List.of(TableSlot.ofSummary(advertiser, dayGroup))
-        : TableSlot.listPartitions(advertiser, partitionCount);
+    return TableSlot.listPartitions(
+        advertiser,
+        fitsSummary
+            ? Math.ceilDiv(partitionCount, PARTITIONS_PER_SUMMARY_PARTITION)
+            : partitionCount,
+        fitsSummary);
   }
 
   /**

@@ -21,7 +21,7 @@ final class DiskGuard {
   private static final long GROWTH_RESERVE_BYTES = 2L << 30;
 
   /** Covers a table and the temporary files of its build. */
-  private static final long MAX_BYTES_PER_ROW = 24;
+  private static final long MAX_BYTES_PER_ROW = 64;
 
   private static final long WARNING_INTERVAL_MS = 60_000;
 

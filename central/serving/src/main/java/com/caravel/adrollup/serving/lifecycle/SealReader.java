@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -54,9 +55,9 @@ final class SealReader {
 
   private static final int HEAP_BYTES_PER_DICTIONARY_BYTE = 6;
 
-  // A large advertiser's two kinds of tables together get about the bytes of a bucket's.
-  private static final double SUMMARY_BYTES_PER_EVENT = 3;
-  private static final double PARTITION_BYTES_PER_EVENT = 10;
+  // A summary has one more copy, and its rollups are much smaller.
+  private static final double SUMMARY_BYTES_PER_EVENT = 4;
+  private static final double PARTITION_BYTES_PER_EVENT = 6;
 
   /** Consumes the payload of a page, and returns when it is done. */
   private interface PageSink {
@@ -103,11 +104,12 @@ final class SealReader {
   }
 
   /** Builds the table at {@code path}, which the caller deletes after a failure. */
-  CompletableFuture<StoredTable> buildTable(TableId id, String path, long heapBytes) {
+  CompletableFuture<StoredTable> buildTable(
+      TableId id, String path, long heapBytes, Executor helpers) {
     List<Source> sources = selectSources(id.buildId(), List.of());
     TableFileBuilder builder =
         new TableFileBuilder(
-            environment.disk(), path, key.toSpec(), createLimits(key.slot(), heapBytes));
+            environment.disk(), path, key.toSpec(), createLimits(key.slot(), heapBytes), helpers);
     PageSink sink =
         payload ->
             loop.offload(
@@ -196,7 +198,7 @@ final class SealReader {
   private static BuildLimits createLimits(TableSlot slot, long heapBytes) {
     BuildLimits limits =
         BuildLimits.DEFAULT.withMemory(
-            Math.min(BuildLimits.DEFAULT.maxRowBytes(), MemoryBudget.TABLE_BUILDS.getBytes()),
+            MemoryBudget.TABLE_BUILDS.getBytes(),
             (int) Math.min(TupleList.MAX_BYTES, heapBytes / HEAP_BYTES_PER_DICTIONARY_BYTE));
     return slot.advertiser() == TableSlot.ALL_ADVERTISERS
         ? limits

@@ -19,7 +19,7 @@ public record TableId(TableKey key, long version, long buildId) {
         .formatted(
             LocalDate.ofEpochDay(key.dayStartMs() / TableKey.DAY_MS),
             key.saved().isSealed() ? "" : "_before" + key.saved().toMs(),
-            key.slot().toFamilyName(),
+            key.slot().toFamilyName() + (key.slot().isSummary() ? "-summary" : ""),
             key.slot().partitionIndex(),
             key.slot().partitionCount(),
             version,

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ final class TableJobs {
   private final TableStore store;
   private final TableTransfer transfer;
   private final DiskGuard diskGuard;
+  private final Executor helpers;
   private long buildCount;
 
   TableJobs(
@@ -50,7 +52,9 @@ final class TableJobs {
       LayoutCatalog catalog,
       TableStore store,
       TableTransfer transfer,
-      DiskGuard diskGuard) {
+      DiskGuard diskGuard,
+      Executor helpers) {
+    this.helpers = helpers;
     this.environment = environment;
     this.catalog = catalog;
     this.store = store;
@@ -102,7 +106,7 @@ final class TableJobs {
     SealReader reader = new SealReader(environment, catalog, layout, assignment.key);
     TableId id = reader.createId(assignment.getFailureCount());
     transfer.addRunningBuild(id);
-    return Futures.invokeSafely(() -> reader.buildTable(id, path, heapBytes))
+    return Futures.invokeSafely(() -> reader.buildTable(id, path, heapBytes, helpers))
         .whenComplete((_, _) -> transfer.removeRunningBuild(id))
         .thenAccept(
             table -> {

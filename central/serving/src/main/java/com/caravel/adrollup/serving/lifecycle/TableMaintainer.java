@@ -91,8 +91,8 @@ public final class TableMaintainer {
         new TableTransfer(environment, store, this::handleRejection, this::handleAnnouncement);
     scrubber = new TableScrubber(environment, store);
     diskGuard = new DiskGuard(environment, store, storeBytes);
-    jobs = new TableJobs(environment, catalog, store, transfer, diskGuard);
     slots = new BuildSlots(environment.loop());
+    jobs = new TableJobs(environment, catalog, store, transfer, diskGuard, slots::offerHelper);
   }
 
   /** Starts the work that is due. Call it after each update of the catalog. */

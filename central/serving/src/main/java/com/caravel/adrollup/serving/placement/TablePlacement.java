@@ -65,18 +65,19 @@ public final class TablePlacement {
   }
 
   /**
-   * The first summary ranks like its bucket, so that one node has all days of a growing advertiser.
+   * An undivided summary ranks like its bucket, so that one node has all days of a growing
+   * advertiser.
    */
   private List<Candidate> rankCandidates(TableSlot slot) {
     long slotHash =
-        slot.partitionCount() == 1 && slot.dayGroup() == 0
+        slot.partitionCount() == 1
             ? slot.bucket()
             : Hashing.wyhashFinal4()
                 .hashStream()
                 .putLong(slot.advertiser())
                 .putInt(slot.partitionIndex())
                 .putInt(slot.partitionCount())
-                .putInt(slot.dayGroup())
+                .putBoolean(slot.isSummary())
                 .getAsLong();
     return candidates.stream()
         .map(

@@ -5,7 +5,7 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.serving.table.TablePartition;
-import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,14 +15,18 @@ import java.util.stream.IntStream;
  *
  * <p>Advertisers are hashed into <i>buckets</i>, whose tables have all dimensions. On a day on
  * which an advertiser is large, its events are instead in several <i>partitions</i>, by a hash of
- * the publisher, and again in a <i>summary</i>, which lacks publisher and placement.
+ * the publisher, and again in its <i>summary</i>, which lacks publisher and placement, and is
+ * divided by a hash of the campaign.
  *
  * @param advertiser {@link #ALL_ADVERTISERS} in a bucket's slot
- * @param partitionCount 1 for a bucket or summary
- * @param dayGroup divides the summaries of the largest advertisers among nodes, by day; otherwise 0
+ * @param partitionCount 1 for a bucket
  */
 public record TableSlot(
-    int bucket, long advertiser, int partitionIndex, int partitionCount, int dayGroup)
+    int bucket,
+    long advertiser,
+    int partitionIndex,
+    int partitionCount,
+    @JsonProperty("is_summary") boolean isSummary)
     implements Comparable<TableSlot> {
   public static final int BUCKET_COUNT = 256;
   public static final long ALL_ADVERTISERS = -1;
@@ -37,35 +41,28 @@ public record TableSlot(
           .thenComparingLong(TableSlot::advertiser)
           .thenComparingInt(TableSlot::partitionCount)
           .thenComparingInt(TableSlot::partitionIndex)
-          .thenComparingInt(TableSlot::dayGroup);
+          .thenComparing(TableSlot::isSummary);
 
   public static int findBucket(long advertiser) {
     return Math.floorMod(GroupHash.hashLong(advertiser), BUCKET_COUNT);
   }
 
   public static TableSlot ofBucket(int bucket) {
-    return new TableSlot(bucket, ALL_ADVERTISERS, 0, 1, 0);
+    return new TableSlot(bucket, ALL_ADVERTISERS, 0, 1, false);
   }
 
-  public static TableSlot ofSummary(long advertiser, int dayGroup) {
-    return new TableSlot(findBucket(advertiser), advertiser, 0, 1, dayGroup);
-  }
-
-  public static List<TableSlot> listPartitions(long advertiser, int partitionCount) {
+  public static List<TableSlot> listPartitions(
+      long advertiser, int partitionCount, boolean isSummary) {
     return IntStream.range(0, partitionCount)
         .mapToObj(
-            index -> new TableSlot(findBucket(advertiser), advertiser, index, partitionCount, 0))
+            index ->
+                new TableSlot(findBucket(advertiser), advertiser, index, partitionCount, isSummary))
         .toList();
   }
 
   /** Returns whether a summary has every dimension of {@code query}. */
   public static boolean fitsSummary(ReportQuery query) {
     return SUMMARY_DIMENSIONS.containsAll(query.getRequiredDimensions());
-  }
-
-  @JsonIgnore
-  public boolean isSummary() {
-    return advertiser != ALL_ADVERTISERS && partitionCount == 1;
   }
 
   public boolean containsAdvertiser(long id) {
@@ -77,7 +74,8 @@ public record TableSlot(
   }
 
   public TablePartition toPartition() {
-    return new TablePartition(Dimension.PUBLISHER, partitionIndex, partitionCount);
+    return new TablePartition(
+        isSummary ? Dimension.CAMPAIGN : Dimension.PUBLISHER, partitionIndex, partitionCount);
   }
 
   /** Returns the name of the slots whose tables reports read together. */

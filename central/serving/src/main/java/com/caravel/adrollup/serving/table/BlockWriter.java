@@ -83,6 +83,23 @@ public final class BlockWriter {
     return finishBlock();
   }
 
+  /**
+   * Moves the blocks that another writer wrote to the start of {@code source} to this one's end,
+   * and returns their offset.
+   */
+  public long moveBlocks(ByteOutput source) throws IOException {
+    long offset = sink.getPosition();
+    byte[] bytes = source.getBytes();
+    for (int start = 0;
+        start < source.getLength();
+        start += LittleEndian.getInt(bytes, start + Integer.BYTES)) {
+      LittleEndian.setInt(
+          bytes, start, LittleEndian.getInt(bytes, start) ^ start ^ (int) (offset + start));
+    }
+    source.drainTo(sink);
+    return offset;
+  }
+
   private long finishBlock() throws IOException {
     data.drainTo(block);
     long offset = sink.getPosition();

@@ -22,6 +22,13 @@ public final class LeafIndex {
         .toArray();
   }
 
+  /** Changes and returns the row of a leaf whose blocks have moved by {@code distance}. */
+  public static long[] moveRow(long[] row, long distance) {
+    row[0] += distance;
+    row[1] += distance;
+    return row;
+  }
+
   public LeafIndex loadIndex(TableFile table, Rollup rollup) {
     indexOffset = rollup.indexOffset();
     firstAxisColumn = FIRST_TYPE_COLUMN + table.getMetadata().types().size();

@@ -30,8 +30,9 @@ class TablePlacementTest {
   private static final List<TableSlot> SLOTS =
       Stream.of(
               IntStream.range(0, TableSlot.BUCKET_COUNT).mapToObj(TableSlot::ofBucket),
-              LongStream.range(0, 20).mapToObj(id -> TableSlot.ofSummary(id, (int) id % 4)),
-              TableSlot.listPartitions(7, 64).stream())
+              LongStream.range(0, 20)
+                  .mapToObj(id -> TableSlot.listPartitions(id, 4, true).get((int) id % 4)),
+              TableSlot.listPartitions(7, 64, false).stream())
           .flatMap(slots -> slots)
           .toList();
 
@@ -52,7 +53,7 @@ class TablePlacementTest {
 
   @Test
   void summaryIsOnTheNodesOfItsBucket() {
-    assertThat(placement.listHolders(TableSlot.ofSummary(7, 0)))
+    assertThat(placement.listHolders(TableSlot.listPartitions(7, 1, true).getFirst()))
         .containsAll(placement.listHolders(TableSlot.ofBucket(TableSlot.findBucket(7))));
   }
 

@@ -106,11 +106,12 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
   }
 
   /** Sends events of any age, as one batch in the columnar format. */
-public void sendBackfillColumns(int siteIndex, byte[] batch) throws IOException, InterruptedException {
-postBody(siteIndex, BatchCodec.MEDIA_TYPE, batch, cluster.tokens().backfill());
-}
+  public void sendBackfillColumns(int siteIndex, byte[] batch)
+      throws IOException, InterruptedException {
+    postBody(siteIndex, BatchCodec.MEDIA_TYPE, batch, cluster.tokens().backfill());
+  }
 
-/** Backfills batches [startIndex, endIndex) of plan, repeating each for up to timeout. */
+  /** Backfills batches [startIndex, endIndex) of plan, repeating each for up to timeout. */
   public void sendHistory(DeliveryPlan plan, long startIndex, long endIndex, Duration timeout)
       throws IOException, InterruptedException {
     ClosedLoop.executeAll(
@@ -226,17 +227,18 @@ postBody(siteIndex, BatchCodec.MEDIA_TYPE, batch, cluster.tokens().backfill());
   private void postEvents(int siteIndex, byte[] ndjson, String token)
       throws IOException, InterruptedException {
     for (byte[] body : sendsColumns ? encodeColumns(ndjson) : List.of(ndjson)) {
-postBody(siteIndex, sendsColumns ? BatchCodec.MEDIA_TYPE : NDJSON_TYPE, body, token);
-}
-}
+      postBody(siteIndex, sendsColumns ? BatchCodec.MEDIA_TYPE : NDJSON_TYPE, body, token);
+    }
+  }
 
-private void postBody(int siteIndex, String mediaType, byte[] body, String token) throws IOException, InterruptedException {
-      selectClient(sites.get(siteIndex % sites.size()))
-          .sendRequest(
-              ApiRequest.of("POST", "/v1/events")
-                  .withBody(mediaType, body)
-                  .withHeader("Authorization", "Bearer " + token)
-                  .asIdempotent());
+  private void postBody(int siteIndex, String mediaType, byte[] body, String token)
+      throws IOException, InterruptedException {
+    selectClient(sites.get(siteIndex % sites.size()))
+        .sendRequest(
+            ApiRequest.of("POST", "/v1/events")
+                .withBody(mediaType, body)
+                .withHeader("Authorization", "Bearer " + token)
+                .asIdempotent());
   }
 
   private static List<byte[]> encodeColumns(byte[] ndjson) throws IOException {

@@ -22,9 +22,9 @@ final class EventDays {
     PLAIN,
     /** Placements are 20 million equally frequent URLs. */
     PAGE_URLS,
-/** No two events have the same placement. */
-UNIQUE_PLACEMENTS,
-/** Each dimension comes from another event, so there is no hierarchy or correlation. */
+    /** No two events have the same placement. */
+    UNIQUE_PLACEMENTS,
+    /** Each dimension comes from another event, so there is no hierarchy or correlation. */
     INDEPENDENT
   }
 
@@ -51,24 +51,24 @@ UNIQUE_PLACEMENTS,
   long seed = 1;
 
   /** Null for whole days from {@link #START_MS}, in order of time. */
-private @Nullable Long liveEndMs;
+  private @Nullable Long liveEndMs;
 
-/** Makes the last day end early, at {@code endMs}, and lets events be late. */
-void endAt(long endMs) {
-liveEndMs = endMs;
-}
+  /** Makes the last day end early, at {@code endMs}, and lets events be late. */
+  void endAt(long endMs) {
+    liveEndMs = endMs;
+  }
 
-long getEventCount() {
-return (long) ((double) eventsPerDay * (getEndMs() - getStartMs()) / DAY_MS);
-}
+  long getEventCount() {
+    return (long) ((double) eventsPerDay * (getEndMs() - getStartMs()) / DAY_MS);
+  }
 
-private long getStartMs() {
-return liveEndMs == null ? START_MS : (liveEndMs / DAY_MS - dayCount + 1) * DAY_MS;
-}
+  private long getStartMs() {
+    return liveEndMs == null ? START_MS : (liveEndMs / DAY_MS - dayCount + 1) * DAY_MS;
+  }
 
-private long getEndMs() {
-return liveEndMs == null ? START_MS + dayCount * DAY_MS : liveEndMs;
-}
+  private long getEndMs() {
+    return liveEndMs == null ? START_MS + dayCount * DAY_MS : liveEndMs;
+  }
 
   /** Returns the index of the first event at or after {@code timeMs}. */
   long findIndex(long timeMs) {
@@ -80,21 +80,28 @@ return liveEndMs == null ? START_MS + dayCount * DAY_MS : liveEndMs;
   }
 
   QueryGenerator createQueries(Catalog catalog) {
-    return new QueryGenerator(catalog, getStartMs(), getEndMs(), other -> rank == null ? other : rank);
+    return new QueryGenerator(
+        catalog, getStartMs(), getEndMs(), other -> rank == null ? other : rank);
   }
 
   /** Returns a thread-safe function from an index to its event. */
   LongFunction<Event> createEvents(Catalog catalog) {
-    EventGenerator generator = new EventGenerator(catalog, getEventCount(), getStartMs(), getEndMs());
+    EventGenerator generator =
+        new EventGenerator(catalog, getEventCount(), getStartMs(), getEndMs());
     LongFunction<Event> events =
         index ->
             rank == null ? generator.getEvent(index) : generator.getAdvertiserEvent(index, rank);
     return index -> {
       Event generated = events.apply(index);
-EventBuilder event = generated.toBuilder().setEventTimeMs(liveEndMs == null ? START_MS + index * DAY_MS / eventsPerDay : Math.max(getStartMs(), generated.eventTimeMs()));
-if (shape == Shape.UNIQUE_PLACEMENTS) {
-event.setPlacement(generated.placement() + "?view=" + generated.eventId());
-}
+      EventBuilder event =
+          generated.toBuilder()
+              .setEventTimeMs(
+                  liveEndMs == null
+                      ? START_MS + index * DAY_MS / eventsPerDay
+                      : Math.max(getStartMs(), generated.eventTimeMs()));
+      if (shape == Shape.UNIQUE_PLACEMENTS) {
+        event.setPlacement(generated.placement() + "?view=" + generated.eventId());
+      }
       if (shape == Shape.INDEPENDENT) {
         IntFunction<Event> others =
             step -> events.apply((index + step * 1_000_003L * step) % getEventCount());

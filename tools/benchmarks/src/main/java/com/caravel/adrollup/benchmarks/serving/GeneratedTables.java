@@ -92,7 +92,8 @@ final class GeneratedTables implements AutoCloseable {
         new TableSpec(
             "edge-" + range, fromMs, fromMs + TableSpec.CELL_MS, DIMENSIONS, TablePartition.WHOLE);
     try (TableFileBuilder builder =
-        new TableFileBuilder(disk, "edge", spec, BuildLimits.DEFAULT.withBytesPerEvent(0))) {
+        new TableFileBuilder(
+            disk, "edge", spec, BuildLimits.DEFAULT.withBytesPerEvent(0), _ -> {})) {
       builder.addRows(
           convertEvents(
               LongStream.range(days.findIndex(range.fromMs()), days.findIndex(range.toMs()))
@@ -134,7 +135,7 @@ final class GeneratedTables implements AutoCloseable {
     for (int family = 0; family < paths.size(); family++) {
       TableSpec spec =
           new TableSpec("family-" + family, fromMs, toMs, DIMENSIONS, TablePartition.WHOLE);
-      builders.add(new TableFileBuilder(disk, paths.get(family), spec, limits));
+      builders.add(new TableFileBuilder(disk, paths.get(family), spec, limits, _ -> {}));
     }
     long endIndex = days.findIndex(toMs);
     for (long start = days.findIndex(fromMs); start < endIndex; start += BATCH_EVENT_COUNT) {

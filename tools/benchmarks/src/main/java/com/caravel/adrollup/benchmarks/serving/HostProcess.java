@@ -1,33 +1,36 @@
 package com.caravel.adrollup.benchmarks.serving;
 
-import java.util.ArrayList;
-import java.io.BufferedReader;
-import java.util.concurrent.Executors;
-import java.io.File;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
 import com.caravel.adrollup.transport.system.JvmCommands;
+import java.io.BufferedReader;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.nio.file.Path;
-import java.util.function.Predicate;
+import java.util.TreeMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /** A process of {@link HostedNodes}, and Linux's counters of it. */
 final class HostProcess implements AutoCloseable {
   private static final long SAMPLE_INTERVAL_MS = 2_000;
-  private static final List<String> REPORT_THREADS = List.of("query", "bulk_query", "low_priority_qu");
+  private static final List<String> REPORT_THREADS =
+      List.of("query", "bulk_query", "low_priority_qu");
   private static final List<String> TABLE_THREADS = List.of("table_build", "table_export");
 
   /** The counters at one time, or their differences. Thread names lack their numbers. */
   record Usage(double seconds, Map<String, Double> cpuSecondsByThread, double readBytes) {
     Usage subtract(Usage start) {
       Map<String, Double> differences = new TreeMap<>(cpuSecondsByThread);
-      differences.replaceAll((name, value) -> value - start.cpuSecondsByThread.getOrDefault(name, 0.0));
+      differences.replaceAll(
+          (name, value) -> value - start.cpuSecondsByThread.getOrDefault(name, 0.0));
       return new Usage(seconds - start.seconds, differences, readBytes - start.readBytes);
     }
 
@@ -110,13 +113,18 @@ final class HostProcess implements AutoCloseable {
   }
 
   private synchronized void sampleThreads() {
-    for (File thread : Objects.requireNonNullElse(counters.resolve("task").toFile().listFiles(), new File[0])) {
+    for (File thread :
+        Objects.requireNonNullElse(counters.resolve("task").toFile().listFiles(), new File[0])) {
       try {
         String statistics = Files.readString(thread.toPath().resolve("schedstat"));
         long nanos = Long.parseLong(statistics.substring(0, statistics.indexOf(' ')));
-        long previousNanos = Objects.requireNonNullElse(cpuNanosByThreadId.put(thread.getName(), nanos), 0L);
+        long previousNanos =
+            Objects.requireNonNullElse(cpuNanosByThreadId.put(thread.getName(), nanos), 0L);
         if (nanos != previousNanos) {
-          String name = Files.readString(thread.toPath().resolve("comm")).strip().replaceAll("[-#][-0-9]*$", "");
+          String name =
+              Files.readString(thread.toPath().resolve("comm"))
+                  .strip()
+                  .replaceAll("[-#][-0-9]*$", "");
           cpuSecondsByThread.merge(name, (nanos - previousNanos) / 1e9, Double::sum);
         }
       } catch (IOException _) {

@@ -1,21 +1,21 @@
 package com.caravel.adrollup.benchmarks.serving;
 
+import com.caravel.adrollup.cli.local.LocalCluster;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.server.Features;
+import com.caravel.adrollup.server.config.NodeConfig;
+import com.caravel.adrollup.server.logging.Logging;
+import com.caravel.adrollup.server.node.Node;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import com.caravel.adrollup.server.setup.ClusterInitializer;
-import com.caravel.adrollup.server.Features;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import com.caravel.adrollup.cli.local.LocalCluster;
-import org.slf4j.LoggerFactory;
-import com.caravel.adrollup.server.logging.Logging;
-import java.util.Map;
-import com.caravel.adrollup.server.config.NodeConfig;
 import com.caravel.adrollup.server.setup.NodeOptions;
-import com.caravel.adrollup.model.topology.NodeSpec;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
-import com.caravel.adrollup.server.node.Node;
 
 /**
  * Runs all nodes of a cluster in one JVM, where they share compiled code, until its input ends. It

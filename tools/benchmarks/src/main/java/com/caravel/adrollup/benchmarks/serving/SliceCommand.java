@@ -1,31 +1,32 @@
 package com.caravel.adrollup.benchmarks.serving;
 
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import com.caravel.adrollup.workload.Catalog;
+import com.caravel.adrollup.benchmarks.compare.MemoryBalloon;
 import com.caravel.adrollup.benchmarks.load.ClusterClient;
-import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.benchmarks.load.ClusterMetrics;
 import com.caravel.adrollup.benchmarks.scale.DataDirectories;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
+import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.model.Json;
-import java.util.List;
-import java.time.LocalTime;
-import java.util.Map;
-import com.caravel.adrollup.benchmarks.compare.MemoryBalloon;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
+import com.caravel.adrollup.workload.Catalog;
 import com.caravel.adrollup.workload.QueryClass;
-import java.util.stream.Stream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import java.util.function.ToDoubleFunction;
-import java.util.TreeMap;
-import java.time.ZoneOffset;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
 /** See "The slice at production's density" in docs/serving-format.md. */
 @Command(
     name = "slice",
@@ -60,12 +61,14 @@ public final class SliceCommand implements Callable<Integer> {
 
   @Option(
       names = "--step",
-      description = "Sets the size: keeps every n-th campaign and publisher. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Sets the size: keeps every n-th campaign and publisher. Default: ${DEFAULT-VALUE}.")
   private int sliceStep = 100;
 
   @Option(
       names = "--events-per-day",
-      description = "Gives this many events to all advertisers, in place of production's density for one.")
+      description =
+          "Gives this many events to all advertisers, in place of production's density for one.")
   private @Nullable Long eventsPerDay;
 
   @Option(names = "--shape", description = "${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
@@ -80,7 +83,9 @@ public final class SliceCommand implements Callable<Integer> {
   @Option(names = "--queries", description = "Queries of each class. Default: ${DEFAULT-VALUE}.")
   private int queryCount = 4_000;
 
-  @Option(names = "--seed", description = "Of the catalog and the queries. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--seed",
+      description = "Of the catalog and the queries. Default: ${DEFAULT-VALUE}.")
   private long seed = 1;
 
   @Option(names = "--set", description = "A cluster setting of this build.")
@@ -104,11 +109,16 @@ public final class SliceCommand implements Callable<Integer> {
 
   /** What one build measured. Bytes are per event, over all copies. */
   record Result(
-      double storeBytes, double tableBytes, double tableCpuMicros, Map<QueryClass, SliceRun.Phase> phases) {
+      double storeBytes,
+      double tableBytes,
+      double tableCpuMicros,
+      Map<QueryClass, SliceRun.Phase> phases) {
     double sumMix(ToDoubleFunction<SliceRun.Phase> field) {
       return phases.entrySet().stream()
           .mapToDouble(
-              entry -> Objects.requireNonNull(REPORTS_PER_SECOND.get(entry.getKey())) * field.applyAsDouble(entry.getValue()))
+              entry ->
+                  Objects.requireNonNull(REPORTS_PER_SECOND.get(entry.getKey()))
+                      * field.applyAsDouble(entry.getValue()))
           .sum();
     }
   }
@@ -116,7 +126,8 @@ public final class SliceCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, TimeoutException {
     EventDays days = describeEvents();
-    System.out.printf("%,d events in %d days, on %d shards%n", days.getEventCount(), dayCount, shardCount);
+    System.out.printf(
+        "%,d events in %d days, on %d shards%n", days.getEventCount(), dayCount, shardCount);
     Result expected = null;
     if (release != null) {
       Path file = directory.resolve("release.json");
@@ -136,8 +147,11 @@ public final class SliceCommand implements Callable<Integer> {
     System.out.printf(
         "The release takes %.1f times the CPU time of the mix (%.1f on report threads). Modelled: %.0f / %.1f = %.0f cores%n",
         ratio,
-        expected.sumMix(SliceRun.Phase::reportThreadCpuMs) / actual.sumMix(SliceRun.Phase::reportThreadCpuMs),
-        releaseCoreCount, ratio, releaseCoreCount / ratio);
+        expected.sumMix(SliceRun.Phase::reportThreadCpuMs)
+            / actual.sumMix(SliceRun.Phase::reportThreadCpuMs),
+        releaseCoreCount,
+        ratio,
+        releaseCoreCount / ratio);
     return compareAnswers(expected, actual) ? 0 : 1;
   }
 
@@ -156,7 +170,10 @@ public final class SliceCommand implements Callable<Integer> {
     days.eventsPerDay =
         eventsPerDay != null
             ? eventsPerDay
-            : (long) (PRODUCTION_EVENTS_PER_DAY * Catalog.getTrafficShare(0) * days.createCatalog().getSliceShare(0));
+            : (long)
+                (PRODUCTION_EVENTS_PER_DAY
+                    * Catalog.getTrafficShare(0)
+                    * days.createCatalog().getSliceShare(0));
     days.endAt(Instant.parse(Files.readString(endFile)).toEpochMilli());
     return days;
   }
@@ -171,11 +188,13 @@ public final class SliceCommand implements Callable<Integer> {
       allSettings.putAll(Map.of("serving_min_day_rows", "1", "serving_partition_rows", "50000"));
       allSettings.putAll(settings);
     }
-    List<String> arguments = new ArrayList<>(List.of(root.toString(), Integer.toString(shardCount)));
+    List<String> arguments =
+        new ArrayList<>(List.of(root.toString(), Integer.toString(shardCount)));
     allSettings.forEach((key, value) -> arguments.addAll(List.of(key, value)));
     List<String> options = Stream.concat(JVM_OPTIONS.stream(), jvmOptions.stream()).toList();
     Result result;
-    try (HostProcess host = new HostProcess(home, options, arguments, directory.resolve(name + ".log"));
+    try (HostProcess host =
+            new HostProcess(home, options, arguments, directory.resolve(name + ".log"));
         ClusterClient client = new ClusterClient(ClusterFile.read(root))) {
       SliceRun run = new SliceRun(host, client, days, days.createCatalog());
       if (!Files.exists(loadedFile)) {
@@ -199,7 +218,8 @@ public final class SliceCommand implements Callable<Integer> {
     return result;
   }
 
-  private Map<QueryClass, SliceRun.Phase> runPhases(SliceRun run) throws IOException, InterruptedException {
+  private Map<QueryClass, SliceRun.Phase> runPhases(SliceRun run)
+      throws IOException, InterruptedException {
     Map<QueryClass, SliceRun.Phase> phases = new TreeMap<>();
     try (var _ = pageCacheMib == null ? null : new MemoryBalloon(pageCacheMib << 20)) {
       HostProcess.Usage idle = run.measureIdleUsage();
@@ -218,27 +238,48 @@ public final class SliceCommand implements Callable<Integer> {
     System.out.printf(
         "%s: bytes per event: stores %.1f, tables %.1f; CPU µs per event for tables: %.2f%n",
         name, result.storeBytes(), result.tableBytes(), result.tableCpuMicros());
-    result.phases().forEach(
-        (queryClass, phase) -> {
-          double[] latenciesMs = phase.answers().stream().mapToDouble(SliceRun.Answer::latencyMs).sorted().toArray();
-          System.out.printf(
-              "  %-9s CPU ms: %.1f (report threads %.1f); latency ms: p50 %.1f, p99 %.0f, max %.0f; disk kB: %.0f; rows: tables %.0f, shards %.0f; failed: %d%n",
-              queryClass, phase.cpuMs(), phase.reportThreadCpuMs(),
-              latenciesMs[latenciesMs.length / 2], latenciesMs[latenciesMs.length * 99 / 100], latenciesMs[latenciesMs.length - 1],
-              phase.readBytes() / 1e3,
-              phase.answers().stream().mapToLong(SliceRun.Answer::tableRowCount).average().orElseThrow(),
-              phase.answers().stream().mapToLong(SliceRun.Answer::shardRowCount).average().orElseThrow(),
-              phase.answers().stream().filter(SliceCommand::isFailure).count());
-        });
+    result
+        .phases()
+        .forEach(
+            (queryClass, phase) -> {
+              double[] latenciesMs =
+                  phase.answers().stream()
+                      .mapToDouble(SliceRun.Answer::latencyMs)
+                      .sorted()
+                      .toArray();
+              System.out.printf(
+                  "  %-9s CPU ms: %.1f (report threads %.1f); latency ms: p50 %.1f, p99 %.0f, max %.0f; disk kB: %.0f; rows: tables %.0f, shards %.0f; failed: %d%n",
+                  queryClass,
+                  phase.cpuMs(),
+                  phase.reportThreadCpuMs(),
+                  latenciesMs[latenciesMs.length / 2],
+                  latenciesMs[latenciesMs.length * 99 / 100],
+                  latenciesMs[latenciesMs.length - 1],
+                  phase.readBytes() / 1e3,
+                  phase.answers().stream()
+                      .mapToLong(SliceRun.Answer::tableRowCount)
+                      .average()
+                      .orElseThrow(),
+                  phase.answers().stream()
+                      .mapToLong(SliceRun.Answer::shardRowCount)
+                      .average()
+                      .orElseThrow(),
+                  phase.answers().stream().filter(SliceCommand::isFailure).count());
+            });
   }
 
-  /** A report that only the release refuses is not compared, and one that only this build refuses differs. */
+  /**
+   * A report that only the release refuses is not compared, and one that only this build refuses
+   * differs.
+   */
   private static boolean compareAnswers(Result expected, Result actual) {
     int comparedCount = 0;
     List<String> differences = new ArrayList<>();
     for (QueryClass queryClass : CLASSES) {
-      List<SliceRun.Answer> expectedAnswers = Objects.requireNonNull(expected.phases().get(queryClass)).answers();
-      List<SliceRun.Answer> answers = Objects.requireNonNull(actual.phases().get(queryClass)).answers();
+      List<SliceRun.Answer> expectedAnswers =
+          Objects.requireNonNull(expected.phases().get(queryClass)).answers();
+      List<SliceRun.Answer> answers =
+          Objects.requireNonNull(actual.phases().get(queryClass)).answers();
       for (int index = 0; index < Math.min(answers.size(), expectedAnswers.size()); index++) {
         if (!isFailure(expectedAnswers.get(index))) {
           comparedCount++;
@@ -248,7 +289,8 @@ public final class SliceCommand implements Callable<Integer> {
         }
       }
     }
-    System.out.printf("%d of %d answers differ from the release's%n", differences.size(), comparedCount);
+    System.out.printf(
+        "%d of %d answers differ from the release's%n", differences.size(), comparedCount);
     differences.stream().limit(10).forEach(System.out::println);
     return differences.isEmpty();
   }

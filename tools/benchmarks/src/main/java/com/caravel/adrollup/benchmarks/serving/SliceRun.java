@@ -1,30 +1,31 @@
 package com.caravel.adrollup.benchmarks.serving;
 
-import com.caravel.adrollup.client.ApiException;
-import java.util.ArrayList;
-import com.caravel.adrollup.model.batch.BatchCodec;
-import com.caravel.adrollup.model.batch.BatchCompression;
-import java.nio.ByteBuffer;
-import com.caravel.adrollup.workload.Catalog;
 import com.caravel.adrollup.benchmarks.load.ClosedLoop;
 import com.caravel.adrollup.benchmarks.load.ClusterClient;
 import com.caravel.adrollup.benchmarks.load.ClusterMetrics;
-import java.time.Duration;
-import com.caravel.adrollup.model.event.Event;
-import com.caravel.adrollup.model.batch.EventBatch;
-import com.dynatrace.hash4j.hashing.Hashing;
-import java.io.IOException;
 import com.caravel.adrollup.benchmarks.load.IngestDriver;
-import java.time.Instant;
+import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.model.Json;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.function.LongFunction;
-import java.util.stream.LongStream;
+import com.caravel.adrollup.model.batch.BatchCodec;
+import com.caravel.adrollup.model.batch.BatchCompression;
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.workload.Catalog;
 import com.caravel.adrollup.workload.QueryClass;
 import com.caravel.adrollup.workload.QueryGenerator;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+
 /** Loads a slice into one build's cluster, and runs the query mix on it, one query at a time. */
 final class SliceRun {
   private static final Duration TIMEOUT = Duration.ofHours(6);
@@ -35,7 +36,8 @@ final class SliceRun {
   private static final int OPEN_DAY_COUNT = 3;
 
   /** One report. {@code rowsHash} is that of its rows' JSON, or the error after a "!". */
-  record Answer(long index, double latencyMs, String rowsHash, long tableRowCount, long shardRowCount) {}
+  record Answer(
+      long index, double latencyMs, String rowsHash, long tableRowCount, long shardRowCount) {}
 
   /** The reports of one class. CPU times are per report, and without those of an idle cluster. */
   record Phase(List<Answer> answers, double cpuMs, double reportThreadCpuMs, double readBytes) {}
@@ -73,7 +75,9 @@ final class SliceRun {
         });
   }
 
-  /** Waits until the closed days are sealed and all tables are verified, and returns the metrics. */
+  /**
+   * Waits until the closed days are sealed and all tables are verified, and returns the metrics.
+   */
   ClusterMetrics waitUntilSettled() throws IOException, InterruptedException, TimeoutException {
     Instant deadline = Instant.now().plus(TIMEOUT);
     client.waitUntilCompacted(TIMEOUT);
@@ -127,7 +131,8 @@ final class SliceRun {
       return new Answer(
           index,
           latencyMs,
-          Long.toHexString(Hashing.wyhashFinal4().hashCharsToLong(answer.required("rows").toString())),
+          Long.toHexString(
+              Hashing.wyhashFinal4().hashCharsToLong(answer.required("rows").toString())),
           stats.path("serving_rows_scanned").asLong(),
           stats.path("raw_rows_scanned").asLong() + stats.path("rollup_rows_scanned").asLong());
     } catch (ApiException e) {
