@@ -30,6 +30,7 @@ final class FreshLane implements ChunkFetcher.Listener {
   private final MirrorContext context;
   private final ChunkFetcher fetcher;
   private final Runnable incrementListener;
+  private final Runnable pressureListener;
   private final List<Increment> increments = new ArrayList<>();
   private final NavigableMap<Long, Entry> entriesBySequence = new TreeMap<>();
   private @Nullable Increment previouslyKnown;
@@ -39,8 +40,14 @@ final class FreshLane implements ChunkFetcher.Listener {
   private long capacityBytes;
   private long lastBlockedMs;
 
-  /** Creates a lane that calls incrementListener whenever a round's batches are all cached. */
-  FreshLane(MirrorContext context, Runnable incrementListener) {
+  /**
+   * Creates an empty lane.
+   *
+   * @param incrementListener runs whenever a round's batches are all cached
+   * @param pressureListener runs instead if unread chunks will soon stop the fetches
+   */
+  FreshLane(MirrorContext context, Runnable incrementListener, Runnable pressureListener) {
+    this.pressureListener = pressureListener;
     this.context = context;
     this.incrementListener = incrementListener;
     fetcher = new ChunkFetcher(context, Lane.SITE_FRESH, this);
@@ -140,7 +147,9 @@ final class FreshLane implements ChunkFetcher.Listener {
     increments.replaceAll(
         increment -> new Increment(increment.timeMs(), increment.coverage().difference(cached)));
     boolean completed = increments.removeIf(increment -> increment.coverage().isEmpty());
-    if (completed || getUnreadBytes() > capacityBytes / 4) {
+    if (getUnreadBytes() > capacityBytes / 4) {
+      pressureListener.run();
+    } else if (completed) {
       incrementListener.run();
     }
     evictEntries();

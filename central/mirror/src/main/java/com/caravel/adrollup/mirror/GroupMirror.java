@@ -14,6 +14,7 @@ import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.Timer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,6 +55,7 @@ final class GroupMirror {
   private Coverage known = Coverage.EMPTY;
   private Connectivity connectivity = Connectivity.UNREACHABLE;
   private @Nullable String problem;
+  private @Nullable Timer notificationTimer;
   private long updateCount;
   private long lastUpdateMs;
   private long readerExpiryMs;
@@ -81,7 +83,7 @@ final class GroupMirror {
     context =
         new MirrorContext(
             environment, client, poller, new ChunkIndex(), new Routing(environment.topology()));
-    freshLane = new FreshLane(context, this::notifyReaders);
+    freshLane = new FreshLane(context, this::scheduleNotification, this::notifyReaders);
     backlogLane = new BacklogLane(context, freshLane);
     releaser = new Releaser(context);
     lastActivityMs = context.getNowMs();
@@ -242,7 +244,24 @@ final class GroupMirror {
     }
   }
 
+  /** Keeps the rate of a mirror's responses bounded, however many replicas it has. */
+  private void scheduleNotification() {
+    long delayMs =
+        lastUpdateMs
+            + MirrorSettings.getMinUpdateIntervalMs(environment.topology())
+            - context.getNowMs();
+    if (delayMs <= 0) {
+      notifyReaders();
+    } else if (notificationTimer == null) {
+      notificationTimer = environment.loop().schedule(delayMs, this::notifyReaders);
+    }
+  }
+
   private void notifyReaders() {
+    if (notificationTimer != null) {
+      notificationTimer.cancel();
+      notificationTimer = null;
+    }
     updateCount++;
     lastUpdateMs = context.getNowMs();
     connectivity = poller.getConnectivity();

@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations between replicas and mirrors. */
 public final class MirrorProtocol {
-  /** Long poll for a group's newest batches and checkpoint. The payload is {@link BatchFrames}. */
+  /** Long poll for a group's newest batches and checkpoint. The payload is {@link BatchFrame}s. */
   public static final Endpoint<FreshRequest, FreshResponse> READ_FRESH =
       new Endpoint<>("mirror.read_fresh", FreshRequest.class, FreshResponse.class, Access.CENTRAL);
 
-  /** Long poll for any part of a coverage. The payload is {@link BatchFrames}. */
+  /** Long poll for any part of a coverage. The payload is {@link BatchFrame}s. */
   public static final Endpoint<BacklogRequest, BacklogResponse> READ_BACKLOG =
       new Endpoint<>(
           "mirror.read_backlog", BacklogRequest.class, BacklogResponse.class, Access.CENTRAL);

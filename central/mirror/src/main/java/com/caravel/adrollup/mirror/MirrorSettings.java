@@ -90,7 +90,10 @@ public final class MirrorSettings {
     return Math.max(getMinUpdateIntervalMs(topology), getPollIntervalMs(topology) * 3 / 2);
   }
 
-  /** Returns the minimum time between responses without data: about 1,000 a second per mirror. */
+  /**
+   * Returns the minimum time between responses to a reader that keeps up: about 1,000 a second per
+   * mirror.
+   */
   static long getMinUpdateIntervalMs(Topology topology) {
     return Math.min(
         MAX_UPDATE_INTERVAL_MS, (long) Topology.REPLICATION_FACTOR * topology.shards().size());

@@ -39,8 +39,8 @@ final class Routing {
     return partIndex;
   }
 
-  /** Returns the rows of batch for each part index. */
-  List<EventBatch> splitBatch(EventBatch batch) {
-    return BatchSplitter.split(batch, shardRanges);
+  /** Returns the joined rows of batches for each part index. */
+  List<BatchSplitter.Part> splitBatches(List<EventBatch> batches) {
+    return BatchSplitter.joinAndSplit(batches, shardRanges);
   }
 }

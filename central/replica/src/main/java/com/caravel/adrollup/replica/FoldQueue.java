@@ -1,6 +1,6 @@
 package com.caravel.adrollup.replica;
 
-import com.caravel.adrollup.mirror.BatchFrames;
+import com.caravel.adrollup.mirror.BatchFrame;
 import com.caravel.adrollup.mirror.BatchRun;
 import com.caravel.adrollup.mirror.Stripe;
 import com.caravel.adrollup.model.batch.BatchCodec;
@@ -19,7 +19,6 @@ import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
@@ -28,8 +27,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,9 +50,13 @@ final class FoldQueue {
   private static final long RETRY_DELAY_MS = 2_000;
 
   /** Consecutive batches that one worker decodes and one fold adds. */
-  private record Task(BatchRun run, List<ByteBuffer> batches, long activeBytes) {
-    long getSizeBytes() {
-      return batches.stream().mapToLong(ByteBuffer::remaining).sum();
+  private record Task(FrameRun content, long activeBytes) {
+    BatchRun run() {
+      return content.run();
+    }
+
+    boolean hasSeveralBatches() {
+      return run().range().size() > 1;
     }
   }
 
@@ -86,6 +87,8 @@ final class FoldQueue {
   private final LaneQueue backlogQueue;
   private final Map<Stripe, Long> backlogSizesByStripe = new HashMap<>();
   private final DecodingSpeed decodingSpeed = new DecodingSpeed();
+  private long topologyVersion = -1;
+  private int stripeCount;
   private Coverage queued = Coverage.EMPTY;
   private Coverage deferred = Coverage.EMPTY;
   private Set<Long> damagedDays = Set.of();
@@ -112,10 +115,13 @@ final class FoldQueue {
   /** Returns the payload size that one request on lane may ask for; 0 if its queue is full. */
   int getRequestBytes(Lane lane) {
     Topology topology = context.environment().topology();
-    int stripeCount =
-        topology.groups().stream()
-            .mapToInt(group -> Stripe.listStripes(topology, group).size())
-            .sum();
+    if (topology.version() != topologyVersion) {
+      topologyVersion = topology.version();
+      stripeCount =
+          topology.groups().stream()
+              .mapToInt(group -> Stripe.listStripes(topology, group).size())
+              .sum();
+    }
     return getQueue(lane).queuedBytes < maxQueuedBytes
         ? maxQueuedBytes / Math.max(MIN_REQUESTS_PER_QUEUE, stripeCount)
         : 0;
@@ -190,61 +196,66 @@ final class FoldQueue {
   /** Queues those batches of a mirror's or peer's response that are new. */
   void addBatches(Lane lane, List<BatchRun> runs, ByteBuffer payload) {
     for (BatchRun run : runs) {
-      List<ByteBuffer> batches =
-          Stream.generate(() -> BatchFrames.readFrame(payload)).limit(run.range().size()).toList();
+      FrameRun received = new FrameRun(run, BatchFrame.readFrames(payload, run.range().size()));
       Coverage added = run.toCoverage().difference(getReceived());
       queued = queued.union(added);
-      long firstOffset = run.range().start();
-      for (OffsetRange range : added.getRanges(run.stream())) {
-        BatchRun addedRun = new BatchRun(run.stream(), range);
-        List<ByteBuffer> addedBatches =
-            batches.subList((int) (range.start() - firstOffset), (int) (range.end() - firstOffset));
-        handoffLog.addBatches(addedRun, addedBatches);
-        addTasks(getQueue(lane), addedRun, addedBatches, TASK_ROWS);
+      List<OffsetRange> ranges = added.getRanges(run.stream());
+      FrameRun source = ranges.size() > 1 ? received.splitFrames() : received;
+      for (OffsetRange range : ranges) {
+        FrameRun selected = source.selectRange(range);
+        handoffLog.addBatches(selected.run(), selected.frames());
+        addTasks(getQueue(lane), selected, TASK_ROWS);
       }
     }
     startTasks(getQueue(lane));
   }
 
-  private static void addTasks(
-      LaneQueue queue, BatchRun run, List<ByteBuffer> batches, int taskRows) {
+  private static void addSingleBatchTasks(LaneQueue queue, Task task) {
+    addTasks(queue, task.content().splitFrames(), 1);
+  }
+
+  private static void addTasks(LaneQueue queue, FrameRun content, int taskRows) {
+    List<BatchFrame> frames = content.frames();
     int startIndex = 0;
+    long startOffset = content.run().range().start();
+    long endOffset = startOffset;
     long rowCount = 0;
     long activeBytes = 0;
-    for (int endIndex = 1; endIndex <= batches.size(); endIndex++) {
-      rowCount += countRows(batches.get(endIndex - 1));
-      activeBytes += estimateActiveBytes(batches.get(endIndex - 1));
+    for (int endIndex = 1; endIndex <= frames.size(); endIndex++) {
+      BatchFrame frame = frames.get(endIndex - 1);
+      endOffset += frame.getBatchCount();
+      rowCount += countRows(frame);
+      activeBytes += estimateActiveBytes(frame);
       if (rowCount >= taskRows
           || activeBytes >= queue.maxActiveBytes / TASKS_PER_LANE
-          || endIndex == batches.size()) {
-        Task task =
-            new Task(
-                new BatchRun(
-                    run.stream(), run.range().start() + startIndex, run.range().start() + endIndex),
-                batches.subList(startIndex, endIndex),
-                activeBytes);
+          || endIndex == frames.size()) {
+        BatchRun run = new BatchRun(content.run().stream(), startOffset, endOffset);
+        Task task = new Task(new FrameRun(run, frames.subList(startIndex, endIndex)), activeBytes);
         queue.tasks.add(task);
-        queue.queuedBytes += task.getSizeBytes();
+        queue.queuedBytes += task.content().getSizeBytes();
         startIndex = endIndex;
+        startOffset = endOffset;
         rowCount = 0;
         activeBytes = 0;
       }
     }
   }
 
-  /** Returns the heap that a batch takes from its decoding until the end of its fold. */
-  private static long estimateActiveBytes(ByteBuffer batch) {
+  /** Returns the heap that a frame takes from its decoding until the end of its fold. */
+  private static long estimateActiveBytes(BatchFrame frame) {
+    long encodedBytes = BATCH_OVERHEAD_BYTES + frame.getSizeBytes();
     try {
-      return BATCH_OVERHEAD_BYTES + batch.remaining() + BatchCodec.estimateDecodedBytes(batch);
+      return encodedBytes
+          + (frame.hasRows() ? BatchCodec.estimateDecodedBytes(frame.getRows()) : 0);
     } catch (CorruptBatchException e) {
-      return BATCH_OVERHEAD_BYTES + batch.remaining();
+      return encodedBytes;
     }
   }
 
   /** Returns at least 1, so that empty and undecodable batches can be tasks of their own. */
-  private static int countRows(ByteBuffer batch) {
+  private static int countRows(BatchFrame frame) {
     try {
-      return Math.max(1, BatchCodec.readRowCount(batch));
+      return frame.hasRows() ? Math.max(1, BatchCodec.readRowCount(frame.getRows())) : 1;
     } catch (CorruptBatchException e) {
       return 1;
     }
@@ -253,7 +264,7 @@ final class FoldQueue {
   private void startTasks(LaneQueue queue) {
     while (!queue.tasks.isEmpty() && queue.activeBytes < queue.maxActiveBytes) {
       Task task = queue.tasks.remove();
-      queue.queuedBytes -= task.getSizeBytes();
+      queue.queuedBytes -= task.content().getSizeBytes();
       queue.activeBytes += task.activeBytes();
       context
           .getLoop()
@@ -288,8 +299,11 @@ final class FoldQueue {
   }
 
   private CompletableFuture<List<EventBatch>> decodeBatches(Task task) {
+    if (!task.content().hasRows()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
     Topology topology = context.environment().topology();
-    long byteCount = task.getSizeBytes();
+    long byteCount = task.content().getSizeBytes();
     return context
         .getLoop()
         .offloadMeasured(
@@ -297,7 +311,7 @@ final class FoldQueue {
             byteCount,
             nanos -> decodingSpeed.recordTask(byteCount, nanos),
             () -> {
-              List<EventBatch> batches = decodeBatches(task, topology);
+              List<EventBatch> batches = task.content().decodeRows(topology);
               if (hasPurgedAdvertiser(batches, topology.settings())) {
                 context.getLoop().execute(() -> handoffLog.removeBatches(task.run().toCoverage()));
               }
@@ -310,32 +324,6 @@ final class FoldQueue {
     return !purged.isEmpty()
         && batches.stream()
             .anyMatch(batch -> Arrays.stream(batch.getAdvertisers()).anyMatch(purged::contains));
-  }
-
-  /**
-   * Keeps rows before the raw floor only in the batches of the retention barrier. A peer that
-   * already holds the barrier drops the others.
-   */
-  private static List<EventBatch> decodeBatches(Task task, Topology topology) {
-    long floorMs = topology.settings().get(RetentionSettings.RAW_FLOOR);
-    List<EventBatch> batches = new ArrayList<>();
-    long offset = task.run().range().start();
-    for (ByteBuffer encoded : task.batches()) {
-      EventBatch batch = BatchCodec.decode(encoded);
-      long[] timesMs = batch.getEventTimesMs();
-      if (floorMs != RetentionSettings.NO_FLOOR
-          && Arrays.stream(timesMs).anyMatch(timeMs -> timeMs < floorMs)
-          && !ReplicaContext.getRetentionBarrier(topology).contains(task.run().stream(), offset)) {
-        int[] rows =
-            IntStream.range(0, batch.getRowCount())
-                .filter(row -> timesMs[row] >= floorMs)
-                .toArray();
-        batch = batch.selectRows(rows, rows.length);
-      }
-      batches.add(batch);
-      offset++;
-    }
-    return batches;
   }
 
   /**
@@ -357,8 +345,8 @@ final class FoldQueue {
   /** Defers only single batches, so that their neighbors are folded. */
   private void deferTask(LaneQueue queue, Task task) {
     queue.activeBytes -= task.activeBytes();
-    if (task.batches().size() > 1) {
-      addTasks(queue, task.run(), task.batches(), 1);
+    if (task.hasSeveralBatches()) {
+      addSingleBatchTasks(queue, task);
     } else {
       queued = queued.difference(task.run().toCoverage());
       deferred = deferred.union(task.run().toCoverage());
@@ -369,10 +357,10 @@ final class FoldQueue {
   /** Moves only single batches, so that their neighbors stay in the fresh lane. */
   private void moveToBacklog(Task task) {
     freshQueue.activeBytes -= task.activeBytes();
-    if (task.batches().size() > 1) {
-      addTasks(freshQueue, task.run(), task.batches(), 1);
+    if (task.hasSeveralBatches()) {
+      addSingleBatchTasks(freshQueue, task);
     } else if (backlogQueue.queuedBytes < maxQueuedBytes) {
-      addTasks(backlogQueue, task.run(), task.batches(), 1);
+      addSingleBatchTasks(backlogQueue, task);
     } else {
       // The backlog lane requests the batch again once it has room.
       queued = queued.difference(task.run().toCoverage());
@@ -392,8 +380,8 @@ final class FoldQueue {
     if (failure == null) {
       queued = queued.difference(coverage);
       watermarks.advanceWatermark(task.run().stream().group());
-    } else if ((corruptBatch || unsupportedBatch) && task.batches().size() > 1) {
-      addTasks(queue, task.run(), task.batches(), 1);
+    } else if ((corruptBatch || unsupportedBatch) && task.hasSeveralBatches()) {
+      addSingleBatchTasks(queue, task);
     } else {
       // The batches stay outside the coverage, so they hold the watermark and are requested again.
       // The archive logs its own failures, once for all batches.

@@ -1,6 +1,6 @@
 package com.caravel.adrollup.replica;
 
-import com.caravel.adrollup.mirror.BatchFrames;
+import com.caravel.adrollup.mirror.BatchFrame;
 import com.caravel.adrollup.mirror.BatchRun;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.transport.Disk;
@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive entries of a {@link HandoffLog}. Their {@link BatchFrames} are in memory, or in a
+ * Consecutive entries of a {@link HandoffLog}. Their {@link BatchFrame}s are in memory, or in a
  * file that is one checksummed Zstandard frame. No other process reads that file, so it has no
  * version. Event loop only.
  */

@@ -1,6 +1,6 @@
 package com.caravel.adrollup.replica;
 
-import com.caravel.adrollup.mirror.BatchFrames;
+import com.caravel.adrollup.mirror.BatchFrame;
 import com.caravel.adrollup.mirror.BatchRun;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
@@ -11,7 +11,6 @@ import com.caravel.adrollup.replica.ReplicaProtocol.HandoffResponse;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.WorkerPool;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -64,8 +63,8 @@ final class HandoffLog {
     return coverage;
   }
 
-  /** Appends the encoded batches of run, unless the log has one of them. */
-  void addBatches(BatchRun run, List<ByteBuffer> batches) {
+  /** Appends the frames of run, unless the log has one of them. */
+  void addBatches(BatchRun run, List<BatchFrame> frames) {
     if (getMaxBytes() == 0 || coverage.intersects(run.toCoverage())) {
       return;
     }
@@ -78,7 +77,7 @@ final class HandoffLog {
     }
     HandoffBlock block = blocks.getLast();
     memoryBytes -= block.getSizeBytes();
-    block.addEntry(run, BatchFrames.encodeFrames(batches));
+    block.addEntry(run, BatchFrame.encodeFrames(frames));
     memoryBytes += block.getSizeBytes();
     coverage = coverage.union(run.toCoverage());
     limitMemory();

@@ -1,6 +1,6 @@
 package com.caravel.adrollup.replica;
 
-import com.caravel.adrollup.mirror.BatchFrames;
+import com.caravel.adrollup.mirror.BatchFrame;
 import com.caravel.adrollup.mirror.BatchRun;
 import com.caravel.adrollup.mirror.CoverageDelta;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -32,7 +32,7 @@ public final class ReplicaProtocol {
   public static final Endpoint<Empty, BackupState> GET_BACKUP =
       new Endpoint<>("replica.get_backup", Empty.class, BackupState.class, Access.CENTRAL);
 
-  /** The payload is {@link BatchFrames}. */
+  /** The payload is {@link BatchFrame}s. */
   static final Endpoint<HandoffRequest, HandoffResponse> READ_HANDOFF =
       new Endpoint<>(
           "replica.read_handoff", HandoffRequest.class, HandoffResponse.class, Access.CENTRAL);

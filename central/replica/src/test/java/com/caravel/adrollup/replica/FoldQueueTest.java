@@ -2,6 +2,7 @@ package com.caravel.adrollup.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.mirror.BatchFrame;
 import com.caravel.adrollup.mirror.BatchRun;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.BatchCompression;
@@ -19,6 +20,7 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -68,11 +70,8 @@ class FoldQueueTest {
                         .build())
             .toList();
     ByteBuffer batch = BatchCodec.encode(EventBatch.of(events), BatchCompression.ZSTD);
-    ByteBuffer payload = ByteBuffer.allocate(BATCH_COUNT * (Integer.BYTES + batch.remaining()));
-    while (payload.hasRemaining()) {
-      payload.putInt(batch.remaining()).put(batch.duplicate());
-    }
-    return payload.flip();
+    return ByteBuffer.wrap(
+        BatchFrame.encodeFrames(Collections.nCopies(BATCH_COUNT, BatchFrame.wrapBatch(batch))));
   }
 
   private ShardStore createStalledStore() {

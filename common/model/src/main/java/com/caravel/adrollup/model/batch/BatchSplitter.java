@@ -10,6 +10,14 @@ import java.util.stream.IntStream;
 public final class BatchSplitter {
   private static final int MIN_BLOCK_SIZE = 4;
 
+  /**
+   * The rows of several batches that belong to one range.
+   *
+   * @param rowCounts the number of rows that each of those batches has contributed, in order
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Part(EventBatch rows, int[] rowCounts) {}
+
   private BatchSplitter() {}
 
   /**
@@ -30,9 +38,15 @@ public final class BatchSplitter {
    * a shard is being split, and need not cover the hash space.
    */
   public static List<EventBatch> split(EventBatch batch, List<HashRange> ranges) {
+    return joinAndSplit(List.of(batch), ranges).stream().map(Part::rows).toList();
+  }
+
+  /** Works like {@link #split} on the concatenation of batches, whose rows then share tuples. */
+  public static List<Part> joinAndSplit(List<EventBatch> batches, List<HashRange> ranges) {
+    EventBatch batch = BatchJoiner.joinBatches(batches);
     long[] positions = Arrays.stream(getRoutingHashes(batch)).map(hash -> hash >>> 32).toArray();
     RowSelector selector = new RowSelector(batch);
-    EventBatch[] parts = new EventBatch[ranges.size()];
+    Part[] parts = new Part[ranges.size()];
     List<Integer> rangeIndexes =
         IntStream.range(0, parts.length)
             .boxed()
@@ -53,10 +67,27 @@ public final class BatchSplitter {
       int blockRowCount = findRows(positions, allRows, allRows.length, bounds, blockRows);
       for (int index : block) {
         int rowCount = findRows(positions, blockRows, blockRowCount, ranges.get(index), rows);
-        parts[index] = rowCount == positions.length ? batch : selector.selectRows(rows, rowCount);
+        parts[index] =
+            new Part(
+                rowCount == positions.length ? batch : selector.selectRows(rows, rowCount),
+                countRowsByBatch(batches, rows, rowCount));
       }
     }
     return List.of(parts);
+  }
+
+  /** Counts how many of the ascending rows[0, rowCount) of their concatenation batches have. */
+  private static int[] countRowsByBatch(List<EventBatch> batches, int[] rows, int rowCount) {
+    int[] rowCounts = new int[batches.size()];
+    int startIndex = 0;
+    int endRow = 0;
+    for (int batchIndex = 0; batchIndex < rowCounts.length; batchIndex++) {
+      endRow += batches.get(batchIndex).getRowCount();
+      int result = Arrays.binarySearch(rows, startIndex, rowCount, endRow);
+      rowCounts[batchIndex] = (result < 0 ? ~result : result) - startIndex;
+      startIndex += rowCounts[batchIndex];
+    }
+    return rowCounts;
   }
 
   /** Copies to target those of rows[0, rowCount) whose position is in range, and counts them. */

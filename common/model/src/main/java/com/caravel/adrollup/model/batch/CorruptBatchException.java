@@ -4,7 +4,7 @@ package com.caravel.adrollup.model.batch;
 public final class CorruptBatchException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  CorruptBatchException(String detail) {
+  public CorruptBatchException(String detail) {
     super("Corrupt event batch: " + detail);
   }
 
