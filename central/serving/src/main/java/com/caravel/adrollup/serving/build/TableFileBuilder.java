@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,6 +50,11 @@ public final class TableFileBuilder implements Closeable {
   private static final int SLOT_COLUMN = 1;
   private static final int FIRST_AXIS_COLUMN = 2;
 
+  /** Values rarely repeat if an axis has this many tuples, and this share of the events. */
+  private static final int MIN_UNIQUE_TUPLE_COUNT = 1 << 17;
+
+  private static final double MIN_UNIQUE_SHARE = 0.75;
+
   private final Disk disk;
   private final String path;
   private final TableSpec spec;
@@ -61,6 +67,7 @@ public final class TableFileBuilder implements Closeable {
   private final PackedRows.Codec stagingCodec = new PackedRows.Codec(0);
   private final LongIndex advertisers = new LongIndex();
   private final List<SectionTotals> totals = new ArrayList<>();
+  private long eventCount;
   private boolean finished;
 
   /**
@@ -84,7 +91,8 @@ public final class TableFileBuilder implements Closeable {
   public void addRows(InputRows rows) throws IOException {
     int[][] tupleIds = new int[axes.size()][];
     Arrays.setAll(tupleIds, axis -> interners.get(axis).internTuples(rows.tuples().get(axis + 1)));
-    checkDictionarySize();
+    eventCount += Arrays.stream(rows.sums()[0], 0, rows.rowCount()).sum();
+    checkDictionaries(/* isComplete= */ false);
     int[] sections = Arrays.stream(rows.listAdvertisers()).mapToInt(this::findSection).toArray();
     int blockSize = Math.min(PackedRows.MAX_BLOCK_ROW_COUNT, rows.rowCount());
     int firstSumColumn = FIRST_AXIS_COLUMN + axes.size();
@@ -135,9 +143,12 @@ public final class TableFileBuilder implements Closeable {
       if (section.magnitude >= SumSpec.MAX_MAGNITUDE) {
         throw new TableTooLargeException(
             "The absolute amounts of advertiser=%d total %g, expected less than %g"
-                .formatted(section.advertiser, section.magnitude, SumSpec.MAX_MAGNITUDE));
+                .formatted(section.advertiser, section.magnitude, SumSpec.MAX_MAGNITUDE),
+            null,
+            false);
       }
     }
+    checkDictionaries(/* isComplete= */ true);
     try (DiskFile file = disk.create(path)) {
       FileSink sink = new FileSink(file);
       TableFile.writeFooter(writeContents(new BlockWriter(sink), attachment), sink);
@@ -162,13 +173,30 @@ public final class TableFileBuilder implements Closeable {
     return section;
   }
 
-  private void checkDictionarySize() throws TableTooLargeException {
-    long byteCount =
-        interners.stream().map(TupleInterner::getTuples).mapToLong(TupleList::getByteCount).sum();
-    if (byteCount > limits.maxDictionaryBytes()) {
-      throw new TableTooLargeException(
-          "The distinct values of table %s exceed maxDictionaryBytes=%d"
-              .formatted(path, limits.maxDictionaryBytes()));
+  /**
+   * Refuses dictionaries that exceed the heap, and values that rarely repeat. No node could merge
+   * those of many days, and they would make the base as large as the events.
+   */
+  private void checkDictionaries(boolean isComplete) throws TableTooLargeException {
+    List<TupleList> lists = interners.stream().map(TupleInterner::getTuples).toList();
+    long byteCount = lists.stream().mapToLong(TupleList::getByteCount).sum();
+    Optional<TupleList> largest =
+        lists.stream().max(Comparator.comparingInt(TupleList::getByteCount));
+    int tupleCount = largest.map(TupleList::size).orElse(0);
+    boolean rarelyRepeat =
+        tupleCount >= Math.max(MIN_UNIQUE_TUPLE_COUNT, MIN_UNIQUE_SHARE * eventCount);
+    if (byteCount > limits.maxDictionaryBytes() || (isComplete && rarelyRepeat)) {
+      Dimension dimension = axes.get(lists.indexOf(largest.orElseThrow())).dimensions().getLast();
+      boolean isOmittable =
+          spec.partition().count() == 1 || dimension != spec.partition().dimension();
+      if (isOmittable || byteCount > limits.maxDictionaryBytes()) {
+        throw new TableTooLargeException(
+            "%s has tupleCount=%d in eventCount=%d, and all values take %d of maxDictionaryBytes=%d"
+                .formatted(
+                    dimension, tupleCount, eventCount, byteCount, limits.maxDictionaryBytes()),
+            isOmittable ? dimension : null,
+            !rarelyRepeat || !isOmittable);
+      }
     }
   }
 

@@ -3,140 +3,177 @@ package com.caravel.adrollup.serving.dictionary;
 import com.caravel.adrollup.serving.table.Axis;
 import com.caravel.adrollup.serving.table.TupleFormat;
 import com.caravel.adrollup.serving.table.TupleList;
-import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
- * One dictionary for several tables, with a translation of each table's codes. A stored dictionary
- * that is deeper than the union's axis contributes its tuples' prefixes. Translations never
- * descend, so they map a range of codes to a range. Immutable.
+ * One growing dictionary for many tables, with a translation of each table's codes. A stored
+ * dictionary that is deeper than the union's axis contributes its tuples' prefixes. Translations
+ * never descend, so they map a range of codes to a range.
+ *
+ * <p>New tuples renumber the others, and start a <i>generation</i>. A translation is brought up to
+ * date only when a report needs it. Any thread may read, but only one at a time may add members.
  */
-public final class DictionaryUnion {
-  private final Axis axis;
-  private final TupleDictionary dictionary;
-  private final Map<StoredDictionary, int[]> translations;
-
-  /** The result of merging one stored dictionary, and the translations of both inputs. */
+final class DictionaryUnion {
+  /** The tuples of one generation, each with the number of the generation that added it. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Merge(TupleList tuples, int[] previousCodes, int[] storedCodes) {}
+  private record Generation(int number, TupleDictionary dictionary, int[] births) {
+    /** Returns the present code of each code of an earlier generation. */
+    int[] listCodes(int earlierNumber) {
+      int[] codes = new int[births.length + 1];
+      int count = 0;
+      for (int code = 0; code < births.length; code++) {
+        codes[count] = code;
+        count += (births[code] - earlierNumber - 1) >>> (Integer.SIZE - 1);
+      }
+      return codes;
+    }
 
-  private DictionaryUnion(
-      Axis axis, TupleDictionary dictionary, Map<StoredDictionary, int[]> translations) {
+    long estimateByteSize() {
+      return dictionary.estimateByteSize() + (long) Integer.BYTES * births.length;
+    }
+  }
+
+  private record Member(int generationNumber, Translation translation) {}
+
+  private final Axis axis;
+  private final Map<StoredDictionary, Member> members = new ConcurrentHashMap<>();
+  private volatile Generation generation;
+
+  /** Whether some tuples may be in no open table. */
+  private boolean hasLostMembers;
+
+  DictionaryUnion(Axis axis) {
     this.axis = axis;
-    this.dictionary = dictionary;
-    this.translations = translations;
+    generation =
+        new Generation(0, new TupleDictionary(axis.getFormat(), new TupleList()), new int[0]);
   }
 
-  static DictionaryUnion createEmpty(Axis axis) {
-    return new DictionaryUnion(
-        axis, new TupleDictionary(axis.getFormat(), new TupleList()), Map.of());
+  /** Returns the dictionary with the translations of {@code stored}, unless one is no member. */
+  Optional<MergedDictionary> selectMembers(Collection<StoredDictionary> stored) {
+    Map<StoredDictionary, Member> selected = new HashMap<>();
+    for (StoredDictionary key : stored) {
+      Member member = members.get(key);
+      if (member == null) {
+        return Optional.empty();
+      }
+      selected.put(key, member);
+    }
+    // A member is published after its generation, so this one is at least as new.
+    Generation current = generation;
+    Map<StoredDictionary, Translation> translations = new HashMap<>();
+    int[] codes = {};
+    int codesNumber = -1;
+    for (Map.Entry<StoredDictionary, Member> entry :
+        selected.entrySet().stream()
+            .sorted(Comparator.comparingInt(entry -> entry.getValue().generationNumber()))
+            .toList()) {
+      Member member = entry.getValue();
+      if (member.generationNumber() < current.number()) {
+        codes =
+            codesNumber == member.generationNumber()
+                ? codes
+                : current.listCodes(member.generationNumber());
+        codesNumber = member.generationNumber();
+        member = new Member(current.number(), member.translation().appendMap(codes));
+        members.replace(entry.getKey(), entry.getValue(), member);
+      }
+      translations.put(entry.getKey(), member.translation());
+    }
+    return Optional.of(new MergedDictionary(current.dictionary(), translations));
   }
 
-  public TupleDictionary getDictionary() {
-    return dictionary;
-  }
-
-  /** Returns the union's code of each code of {@code member}. The caller must not modify them. */
-  public int[] getTranslation(StoredDictionary member) {
-    return Objects.requireNonNull(translations.get(member));
-  }
-
-  boolean containsAll(Collection<StoredDictionary> members) {
-    return translations.keySet().containsAll(members);
-  }
-
-  Set<StoredDictionary> getMembers() {
-    return translations.keySet();
+  boolean hasLostMembers() {
+    return hasLostMembers;
   }
 
   long estimateByteSize() {
-    return dictionary.estimateByteSize()
-        + translations.values().stream()
-            .mapToLong(codes -> (long) Integer.BYTES * codes.length)
+    return generation.estimateByteSize()
+        + members.values().stream()
+            .mapToLong(member -> member.translation().estimateByteSize())
             .sum();
   }
 
-  /** Returns a union that also has {@code members}, unless that exceeds {@code maxBytes}. */
-  Optional<DictionaryUnion> addMembers(Collection<StoredDictionary> members, long maxBytes) {
-    List<StoredDictionary> added =
-        members.stream().distinct().filter(member -> !translations.containsKey(member)).toList();
-    long addedBytes = Integer.BYTES * added.stream().mapToLong(StoredDictionary::countTuples).sum();
-    long freeBytes = maxBytes - addedBytes - estimateByteSize() + dictionary.estimateByteSize();
-    Map<StoredDictionary, int[]> merged = new HashMap<>();
-    Deque<int[]> renumberings = new ArrayDeque<>();
-    TupleDictionary current = dictionary;
-    for (StoredDictionary member : added) {
-      if (current.estimateByteSize() > freeBytes
-          || current.tuples.getByteCount() > TupleList.MAX_BYTES) {
-        return Optional.empty();
-      }
-      Merge merge = mergeDictionary(current.tuples, member);
-      merged.put(member, merge.storedCodes());
-      renumberings.push(merge.previousCodes());
-      // Without new tuples, the dictionary keeps its indexes.
-      if (merge.tuples().size() > current.getCodeCount()) {
-        current = new TupleDictionary(axis.getFormat(), merge.tuples());
+  /**
+   * Adds {@code stored}, and drops other members if it then exceeds {@code maxBytes}. Returns false
+   * if those alone exceed it.
+   */
+  boolean addMembers(Collection<StoredDictionary> stored, long maxBytes) {
+    hasLostMembers |= members.keySet().removeIf(key -> key.table().isClosed());
+    Generation previous = generation;
+    Generation current = previous;
+    Map<StoredDictionary, Member> added = new HashMap<>();
+    for (StoredDictionary key : stored) {
+      if (!members.containsKey(key) && !added.containsKey(key)) {
+        int[] codes = new int[key.countTuples()];
+        current = mergeDictionary(current, key, codes);
+        added.put(key, new Member(current.number(), new Translation(codes)));
+        if (current.estimateByteSize() > maxBytes
+            || current.dictionary().tuples.getByteCount() > TupleList.MAX_BYTES) {
+          return false;
+        }
       }
     }
-    int[] finalCodes = IntStream.range(0, current.getCodeCount()).toArray();
-    for (StoredDictionary member : added.reversed()) {
-      merged.put(member, translateCodes(Objects.requireNonNull(merged.get(member)), finalCodes));
-      finalCodes = translateCodes(renumberings.pop(), finalCodes);
+    // Reports go on with the previous generation meanwhile.
+    current.dictionary().buildIndexesOf(previous.dictionary());
+    generation = current;
+    members.putAll(added);
+    if (estimateByteSize() > maxBytes) {
+      members.keySet().retainAll(new HashSet<>(stored));
     }
-    boolean keepsCodes = current.getCodeCount() == dictionary.getCodeCount();
-    for (Map.Entry<StoredDictionary, int[]> entry : translations.entrySet()) {
-      if (!entry.getKey().table().isClosed()) {
-        merged.put(
-            entry.getKey(),
-            keepsCodes ? entry.getValue() : translateCodes(entry.getValue(), finalCodes));
-      }
-    }
-    return Optional.of(new DictionaryUnion(axis, current, merged))
-        .filter(union -> union.estimateByteSize() <= maxBytes);
+    return estimateByteSize() <= maxBytes;
   }
 
-  private Merge mergeDictionary(TupleList previous, StoredDictionary member) {
+  /** Returns the generation that also has the tuples of {@code stored}, and writes their codes. */
+  private Generation mergeDictionary(Generation previous, StoredDictionary stored, int[] codes) {
     TupleFormat format = axis.getFormat();
-    Merge merge =
-        new Merge(new TupleList(), new int[previous.size()], new int[member.countTuples()]);
+    TupleList known = previous.dictionary().tuples;
+    TupleList added = new TupleList();
+    IntStream.Builder insertionCodes = IntStream.builder();
     int[] cursor = {0};
-    member
+    stored
         .table()
         .visitDictionary(
-            member.axis(),
-            member.depth(),
+            stored.axis(),
+            stored.depth(),
             (code, tuple) -> {
               int length = format.findColumn(tuple, 0, axis.getDepth());
-              while (cursor[0] < previous.size()
-                  && previous.compareTuple(cursor[0], tuple, 0, length) <= 0) {
-                copyTuple(previous, cursor[0]++, merge);
+              int index = known.searchFrom(cursor[0], tuple, length);
+              cursor[0] = index < 0 ? -1 - index : index;
+              int addedCount = added.size();
+              codes[code] =
+                  cursor[0] + (index < 0 ? added.addSortedTuple(tuple, 0, length) : addedCount);
+              if (added.size() > addedCount) {
+                insertionCodes.add(cursor[0]);
               }
-              merge.storedCodes()[code] = merge.tuples().addSortedTuple(tuple, 0, length);
             });
-    while (cursor[0] < previous.size()) {
-      copyTuple(previous, cursor[0]++, merge);
-    }
-    return merge;
+    return added.size() == 0
+        ? previous
+        : insertTuples(previous, added, insertionCodes.build().toArray());
   }
 
-  private static void copyTuple(TupleList previous, int code, Merge merge) {
-    merge.previousCodes()[code] = merge.tuples().size();
-    merge.tuples().addTuple(previous.getBytes(), previous.getStart(code), previous.getEnd(code));
-  }
-
-  private static int[] translateCodes(int[] codes, int[] translation) {
-    int[] translated = new int[codes.length];
-    for (int index = 0; index < codes.length; index++) {
-      translated[index] = translation[codes[index]];
+  private Generation insertTuples(Generation previous, TupleList added, int[] insertionCodes) {
+    TupleList known = previous.dictionary().tuples;
+    TupleList merged =
+        new TupleList(known.size() + added.size(), known.getByteCount() + added.getByteCount());
+    int[] births = new int[known.size() + added.size()];
+    for (int index = 0, start = 0; index <= added.size(); index++) {
+      int end = index < added.size() ? insertionCodes[index] : known.size();
+      System.arraycopy(previous.births(), start, births, merged.size(), end - start);
+      merged.addTuples(known, start, end);
+      start = end;
+      if (index < added.size()) {
+        births[merged.size()] = previous.number() + 1;
+        merged.addTuples(added, index, index + 1);
+      }
     }
-    return translated;
+    return new Generation(
+        previous.number() + 1, new TupleDictionary(axis.getFormat(), merged), births);
   }
 }

@@ -54,6 +54,12 @@ public final class TupleDictionary {
                 columnIndexes.size() == format.getColumnCount()));
   }
 
+  /** Builds the indexes that reports have needed of {@code other}. */
+  void buildIndexesOf(TupleDictionary other) {
+    other.columns.keySet().forEach(this::getColumn);
+    other.projections.keySet().forEach(this::getProjection);
+  }
+
   /** Returns the heap size once the indexes are built. */
   long estimateByteSize() {
     return tuples.estimateByteSize()

@@ -1,28 +1,37 @@
 package com.caravel.adrollup.serving.dictionary;
 
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.serving.table.Axis;
+import com.caravel.adrollup.serving.table.TableFile;
+import com.caravel.adrollup.serving.table.TablePartition;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
- * Keeps the most recently used {@link DictionaryUnion}s of a node, one for each family of tables
- * and axis. A union grows as reports read further tables. Thread-safe.
+ * Keeps the most recently used {@link DictionaryUnion}s of a node, one for each axis and family of
+ * tables. Advertisers mostly have the same publishers, so undivided tables of all families share
+ * the unions of those, while they fit. Thread-safe.
  */
 public final class UnionCache {
+  /** Reports merge smaller dictionaries in a few milliseconds. */
+  private static final int MIN_PREPARED_TUPLE_COUNT = 4_096;
+
   private final long maxBytes;
   private final SequencedMap<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
   private long totalBytes;
 
-  private record Key(Set<String> families, Axis axis) {}
+  /** A shared union has no {@code families}. */
+  private record Key(Set<String> families, Set<TablePartition> partitions, Axis axis) {}
 
-  /** Its monitor lets one report extend the union, while others that need that wait. */
+  /** Its monitor lets one thread extend the union, while others that need that wait. */
   private static final class Entry {
     volatile DictionaryUnion union;
 
@@ -33,7 +42,7 @@ public final class UnionCache {
     long byteCount;
 
     Entry(Axis axis) {
-      union = DictionaryUnion.createEmpty(axis);
+      union = new DictionaryUnion(axis);
     }
   }
 
@@ -42,46 +51,93 @@ public final class UnionCache {
   }
 
   /**
-   * Returns a union of {@code axis} that has {@code members}. Call it on a worker.
+   * Returns a dictionary of {@code axis} for {@code members}. Call it on a worker.
    *
    * @throws ServiceException {@code query_memory_exceeded} if the family's union does not fit in
    *     the cache. That is remembered until most of those tables are closed, because each attempt
    *     can take seconds.
    */
-  public DictionaryUnion getUnion(Axis axis, Collection<StoredDictionary> members) {
-    Set<String> families = new HashSet<>();
-    members.forEach(member -> families.add(member.table().getSpec().family()));
-    Key key = new Key(families, axis);
-    Entry entry = findEntry(key);
-    DictionaryUnion cached = entry.union;
-    if (cached.containsAll(members)) {
-      return cached;
-    }
-    synchronized (entry) {
-      DictionaryUnion current = entry.union;
-      if (current.containsAll(members)) {
-        return current;
+  public MergedDictionary getUnion(Axis axis, Collection<StoredDictionary> members) {
+    for (Key key : listKeys(axis, members)) {
+      Optional<MergedDictionary> merged = findUnion(key, members);
+      if (merged.isPresent()) {
+        return merged.get();
       }
-      if (!entry.oversizedMembers.isEmpty()
-          && !StoredDictionary.areMostlyClosed(entry.oversizedMembers)) {
-        throw MemoryQuota.createExceededError(maxBytes);
-      }
-      DictionaryUnion empty = DictionaryUnion.createEmpty(axis);
-      DictionaryUnion base =
-          StoredDictionary.areMostlyClosed(current.getMembers()) ? empty : current;
-      Optional<DictionaryUnion> extended = base.addMembers(members, maxBytes);
-      entry.oversizedMembers =
-          extended.isPresent()
-              ? List.of()
-              : Stream.concat(base.getMembers().stream(), members.stream()).distinct().toList();
-      entry.union = extended.orElse(empty);
-      recordSize(key, entry);
-      return extended.orElseThrow(() -> MemoryQuota.createExceededError(maxBytes));
     }
+    throw MemoryQuota.createExceededError(maxBytes);
+  }
+
+  /**
+   * Merges the large dictionaries of {@code tables} before a report waits for that, unless the
+   * cache is nearly full. Call it on a worker.
+   */
+  public void prepareUnions(List<TableFile> tables) {
+    Map<Key, List<StoredDictionary>> membersByKey = new LinkedHashMap<>();
+    for (TableFile table : tables) {
+      List<Axis> axes = table.getMetadata().axes();
+      for (int axis = 0; axis < axes.size(); axis++) {
+        for (int depth = 1; depth <= axes.get(axis).getDepth(); depth++) {
+          StoredDictionary member = new StoredDictionary(table, axis, depth);
+          for (int prefix = 1;
+              prefix <= depth && member.countTuples() >= MIN_PREPARED_TUPLE_COUNT;
+              prefix++) {
+            Key key =
+                listKeys(new Axis(axes.get(axis).dimensions().subList(0, prefix)), List.of(member))
+                    .getFirst();
+            membersByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(member);
+          }
+        }
+      }
+    }
+    membersByKey.forEach(
+        (key, members) -> {
+          if (getByteCount() < maxBytes - maxBytes / 4) {
+            var _ = findUnion(key, members);
+          }
+        });
   }
 
   public synchronized long getByteCount() {
     return totalBytes;
+  }
+
+  /** Returns the keys of the unions that may have {@code members}, the preferred one first. */
+  private static List<Key> listKeys(Axis axis, Collection<StoredDictionary> members) {
+    Set<String> families = new HashSet<>();
+    Set<TablePartition> partitions = new HashSet<>();
+    for (StoredDictionary member : members) {
+      families.add(member.table().getSpec().family());
+      partitions.add(member.table().getSpec().partition());
+    }
+    Key key = new Key(families, partitions, axis);
+    return axis.dimensions().getFirst() == Dimension.PUBLISHER
+            && partitions.equals(Set.of(TablePartition.WHOLE))
+        ? List.of(new Key(Set.of(), partitions, axis), key)
+        : List.of(key);
+  }
+
+  private Optional<MergedDictionary> findUnion(Key key, Collection<StoredDictionary> members) {
+    Entry entry = findEntry(key);
+    return entry.union.selectMembers(members).or(() -> extendUnion(key, entry, members));
+  }
+
+  private Optional<MergedDictionary> extendUnion(
+      Key key, Entry entry, Collection<StoredDictionary> members) {
+    synchronized (entry) {
+      if (!entry.oversizedMembers.isEmpty()
+          && !StoredDictionary.areMostlyClosed(entry.oversizedMembers)) {
+        return Optional.empty();
+      }
+      boolean fits = entry.union.addMembers(members, maxBytes);
+      if (!fits && entry.union.hasLostMembers()) {
+        entry.union = new DictionaryUnion(key.axis());
+        fits = entry.union.addMembers(members, maxBytes);
+      }
+      entry.oversizedMembers = fits ? List.of() : List.copyOf(members);
+      entry.union = fits ? entry.union : new DictionaryUnion(key.axis());
+      recordSize(key, entry);
+      return entry.union.selectMembers(members);
+    }
   }
 
   private synchronized Entry findEntry(Key key) {

@@ -1,8 +1,12 @@
 package com.caravel.adrollup.serving.lifecycle;
 
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.serving.build.TableTooLargeException;
 import com.caravel.adrollup.serving.lifecycle.TableTransfer.Copy;
 import com.caravel.adrollup.serving.placement.TableKey;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +21,7 @@ final class Assignment {
   /** The peers' tables of the key, or null until they have been listed since the last attempt. */
   @Nullable List<Copy> peerCopies;
 
+  private final List<Dimension> omittedDimensions = new ArrayList<>();
   private boolean needsWholeBudget;
   private long firstWaitingRound = Long.MAX_VALUE;
   private long nextAttemptRound;
@@ -60,18 +65,25 @@ final class Assignment {
     return failureCount;
   }
 
-  /** Records that the table's dictionaries exceeded a share of the heap for builds. */
-  void requireWholeBudget() {
-    needsWholeBudget = true;
+  /**
+   * Makes the next attempt take more heap, or else omit a dimension, or else gives up until the
+   * goal changes. Returns what the shards will then answer for, if that has grown.
+   */
+  Optional<String> recordTooLarge(TableTooLargeException cause) {
+    needsWholeBudget = cause.needsMemory() && !needsWholeBudget;
+    if (needsWholeBudget) {
+      return Optional.empty();
+    }
+    cause.getOmittableDimension().ifPresentOrElse(omittedDimensions::add, () -> isAbandoned = true);
+    return Optional.of(isAbandoned ? "all reports" : "reports that read " + omittedDimensions);
+  }
+
+  List<Dimension> listOmittedDimensions() {
+    return List.copyOf(omittedDimensions);
   }
 
   boolean needsWholeBudget() {
     return needsWholeBudget;
-  }
-
-  /** Gives up until the goal changes. The shards answer for the table. */
-  void abandon() {
-    isAbandoned = true;
   }
 
   boolean isAbandoned() {

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.serving.lifecycle;
 
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.serving.build.BuildLimits;
 import com.caravel.adrollup.serving.build.Fingerprints;
 import com.caravel.adrollup.serving.build.InputCodec;
@@ -17,6 +18,7 @@ import com.caravel.adrollup.serving.shard.SealProtocol.ExportResponse;
 import com.caravel.adrollup.serving.shard.SealProtocol.Selection;
 import com.caravel.adrollup.serving.table.CorruptTableException;
 import com.caravel.adrollup.serving.table.ServingTable;
+import com.caravel.adrollup.serving.table.TableSpec;
 import com.caravel.adrollup.serving.table.TupleList;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
@@ -69,11 +71,20 @@ final class SealReader {
   private final NodeEnvironment environment;
   private final EventLoop loop;
   private final TableKey key;
+  private final List<Dimension> omittedDimensions;
+  private final TableSpec spec;
   private final DayLayout.Goal goal;
   private final LayoutCatalog catalog;
   private final DayLayout layout;
 
-  SealReader(NodeEnvironment environment, LayoutCatalog catalog, DayLayout layout, TableKey key) {
+  SealReader(
+      NodeEnvironment environment,
+      LayoutCatalog catalog,
+      DayLayout layout,
+      TableKey key,
+      List<Dimension> omittedDimensions) {
+    this.omittedDimensions = omittedDimensions;
+    spec = key.toSpec().omitDimensions(omittedDimensions);
     this.environment = environment;
     this.catalog = catalog;
     this.layout = layout;
@@ -109,7 +120,7 @@ final class SealReader {
     List<Source> sources = selectSources(id.buildId(), List.of());
     TableFileBuilder builder =
         new TableFileBuilder(
-            environment.disk(), path, key.toSpec(), createLimits(key.slot(), heapBytes), helpers);
+            environment.disk(), path, spec, createLimits(key.slot(), heapBytes), helpers);
     PageSink sink =
         payload ->
             loop.offload(
@@ -134,7 +145,8 @@ final class SealReader {
                                       id,
                                       digests,
                                       goal.excludedAdvertisers(),
-                                      sources.stream().map(Source::nodeName).toList())));
+                                      sources.stream().map(Source::nodeName).toList(),
+                                      omittedDimensions)));
                           return StoredTable.readManifest(environment.disk(), path);
                         })));
   }
@@ -170,8 +182,9 @@ final class SealReader {
                       table.getId(),
                       digests,
                       goal.excludedAdvertisers(),
-                      table.getManifest().sourceNodes()))
-          || !opened.getSpec().equals(key.toSpec())) {
+                      table.getManifest().sourceNodes(),
+                      omittedDimensions))
+          || !opened.getSpec().equals(spec)) {
         throw new CorruptTableException(
             table.getPath(), "Its manifest or specification differs from the shards'");
       }
@@ -191,7 +204,11 @@ final class SealReader {
                 new Source(
                     catalog.selectReplica(
                         seal.getKey(), seal.getValue(), rotation + seal.getKey(), avoidedNodes),
-                    new Selection(seal.getValue(), key.slot(), goal.excludedAdvertisers())))
+                    new Selection(
+                        seal.getValue(),
+                        key.slot(),
+                        spec.dimensions(),
+                        goal.excludedAdvertisers())))
         .toList();
   }
 

@@ -103,7 +103,9 @@ final class TableJobs {
 
   private CompletableFuture<?> buildTable(
       Assignment assignment, DayLayout layout, String path, long heapBytes) {
-    SealReader reader = new SealReader(environment, catalog, layout, assignment.key);
+    SealReader reader =
+        new SealReader(
+            environment, catalog, layout, assignment.key, assignment.listOmittedDimensions());
     TableId id = reader.createId(assignment.getFailureCount());
     transfer.addRunningBuild(id);
     return Futures.invokeSafely(() -> reader.buildTable(id, path, heapBytes, helpers))
@@ -122,7 +124,12 @@ final class TableJobs {
             table ->
                 source.verified()
                     ? CompletableFuture.completedFuture(table)
-                    : new SealReader(environment, catalog, layout, source.id().key())
+                    : new SealReader(
+                            environment,
+                            catalog,
+                            layout,
+                            source.id().key(),
+                            table.getManifest().omittedDimensions())
                         .verifyTable(table)
                         .thenApply(_ -> table))
         .whenComplete(

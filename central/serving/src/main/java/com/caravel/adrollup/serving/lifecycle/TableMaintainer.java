@@ -314,12 +314,18 @@ public final class TableMaintainer {
       }
       transfer.announceTables(
           assignment.key, catalog.getPlacement().listHolders(assignment.key.slot()));
-    } else if (Futures.unwrap(failure) instanceof TableTooLargeException
-        && !assignment.needsWholeBudget()) {
-      assignment.requireWholeBudget();
     } else if (Futures.unwrap(failure) instanceof TableTooLargeException cause) {
-      LOGGER.warn("The shards will answer for {}: {}", assignment.key, cause.getMessage());
-      assignment.abandon();
+      assignment
+          .recordTooLarge(cause)
+          .ifPresent(
+              reports ->
+                  LOGGER.warn(
+                      "The shards will answer {} of {}: {}",
+                      reports,
+                      assignment.key,
+                      cause.getMessage()));
+      // The next attempt need not wait for a round.
+      assignment.peerCopies = List.of();
       storeChangeCount = -1;
     } else {
       LOGGER.info(

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.lifecycle;
 
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.serving.shard.DigestMap;
 import com.caravel.adrollup.store.RowDigest;
 import java.util.List;
@@ -12,9 +13,14 @@ import java.util.Optional;
  *     of the whole advertiser.
  * @param excludedAdvertisers those of the bucket for which the table does not stand
  * @param sourceNodes the replicas from which it was built, and against which it is not verified
+ * @param omittedDimensions those of its slot that it lacks, because they have too many values
  */
 public record TableManifest(
-    TableId id, DigestMap digests, List<Long> excludedAdvertisers, List<String> sourceNodes) {
+    TableId id,
+    DigestMap digests,
+    List<Long> excludedAdvertisers,
+    List<String> sourceNodes,
+    List<Dimension> omittedDimensions) {
   /**
    * Returns the digest of the events for which the table stands, unless it excludes the advertiser.
    */

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,12 +60,18 @@ public final class TableStore {
   /** The tables that may be mapped, from the least recently read. */
   private final SequencedSet<StoredTable> mappedTables = new LinkedHashSet<>();
 
+  private Consumer<StoredTable> verifiedListener = _ -> {};
   private long changeCount;
   private long corruptCount;
 
   public TableStore(NodeEnvironment environment) {
     this.environment = environment;
     disk = environment.disk();
+  }
+
+  /** Sets the receiver of each table that becomes readable. */
+  public void setVerifiedListener(Consumer<StoredTable> listener) {
+    verifiedListener = listener;
   }
 
   /** Reads the manifests of the verified tables, and deletes all other files. Call it once. */
@@ -74,7 +81,7 @@ public final class TableStore {
         .offload(WorkerPool.DISK, this::readDirectory)
         .thenAccept(
             tables -> {
-              tables.forEach(table -> putTable(verifiedByKey, table));
+              tables.forEach(this::putVerified);
               environment.loop().addMappingErrorListener(this::writeDiscardMarker);
             });
   }
@@ -236,8 +243,7 @@ public final class TableStore {
               return table.withPath(path);
             })
         .thenCompose(
-            renamed ->
-                keepReplacedTable(renamed.getId().key(), () -> putTable(verifiedByKey, renamed)))
+            renamed -> keepReplacedTable(renamed.getId().key(), () -> putVerified(renamed)))
         .whenComplete(
             (_, _) ->
                 Optional.ofNullable(findUnverified(table.getId().key()))
@@ -313,6 +319,11 @@ public final class TableStore {
               replacement.run();
               return true;
             });
+  }
+
+  private void putVerified(StoredTable table) {
+    putTable(verifiedByKey, table);
+    verifiedListener.accept(table);
   }
 
   private void putTable(Map<TableKey, StoredTable> tablesByKey, StoredTable table) {

@@ -3,6 +3,7 @@ package com.caravel.adrollup.serving.routing;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.serving.exchange.ChunkStore;
 import com.caravel.adrollup.serving.lifecycle.LayoutCatalog;
+import com.caravel.adrollup.serving.lifecycle.TablePreparer;
 import com.caravel.adrollup.serving.lifecycle.TableStore;
 import com.caravel.adrollup.serving.scan.TableEngine;
 import com.caravel.adrollup.serving.scan.TableScanner;
@@ -38,10 +39,13 @@ public final class TableRouter {
             new PartOperation(queries, index, chunks));
     chunks.registerEndpoints();
     this.store = store;
-    scanner =
+    TableEngine engine =
         new TableEngine(
             queries.getEngine().getResources(),
             environment.loop().getParallelism(WorkerPool.QUERY));
+    scanner = engine;
+    store.setVerifiedListener(
+        new TablePreparer(environment.loop(), store, engine::prepareTables)::addTable);
     server = new TableServer(queries, store, scanner, chunks);
     server.registerEndpoints();
     queries.registerOperation(context.confirmOperation());

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.scan;
 
+import com.caravel.adrollup.serving.dictionary.Translation;
 import com.caravel.adrollup.serving.table.Leaf;
 import com.caravel.adrollup.serving.table.TableSpec;
 import java.util.ArrayDeque;
@@ -62,16 +63,16 @@ final class KeySelection {
     int[] target = codes[axis];
     if (!hasCodes[axis]) {
       hasCodes[axis] = true;
-      int[] translation = getSource().translations[axis];
+      Translation translation = getSource().translations[axis];
       int storedAxis = getSource().storedAxes[axis];
       if (storedAxis < 0) {
-        Arrays.fill(target, 0, leaf.getKeyCount(), translation[0]);
+        Arrays.fill(target, 0, leaf.getKeyCount(), translation.translateCode(0));
         return target;
       }
       leaf.getKeys().readInts(storedAxis, target);
       for (int position = 0; position < count; position++) {
         int key = indexes[position];
-        target[key] = translation[target[key]];
+        target[key] = translation.translateCode(target[key]);
       }
     }
     return target;

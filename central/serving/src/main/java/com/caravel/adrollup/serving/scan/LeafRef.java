@@ -48,9 +48,11 @@ final class LeafRef {
     for (int leaf = 0; leaf < leafCount; leaf++) {
       for (int axis = QueryAxes.FIRST_STORED; axis < source.storedAxes.length; axis++) {
         bounds[2 * axis] =
-            source.translations[axis][index.getMinCode(leaf, source.storedAxes[axis])];
+            source.translations[axis].translateCode(
+                index.getMinCode(leaf, source.storedAxes[axis]));
         bounds[2 * axis + 1] =
-            source.translations[axis][index.getMaxCode(leaf, source.storedAxes[axis])];
+            source.translations[axis].translateCode(
+                index.getMaxCode(leaf, source.storedAxes[axis]));
       }
       if (test.test(bounds)) {
         long entryCount = 0;

@@ -8,7 +8,8 @@ import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeBuckets;
 import com.caravel.adrollup.model.query.TimeGrain;
 import com.caravel.adrollup.serving.dictionary.ColumnValues;
-import com.caravel.adrollup.serving.dictionary.DictionaryUnion;
+import com.caravel.adrollup.serving.dictionary.MergedDictionary;
+import com.caravel.adrollup.serving.dictionary.Translation;
 import com.caravel.adrollup.serving.dictionary.TupleDictionary;
 import com.caravel.adrollup.serving.dictionary.UnionCache;
 import com.caravel.adrollup.serving.table.Axis;
@@ -59,13 +60,13 @@ final class QueryAxes {
     addTimeAxis(query, sources.stream().map(source -> source.runs).distinct().toList());
     for (Axis axis : Axis.listAxes(query.getRequiredDimensions())) {
       int index = dictionaries.size();
-      DictionaryUnion union =
+      MergedDictionary union =
           unions.getUnion(
               axis, sources.stream().map(source -> source.getStoredDictionary(index)).toList());
       for (Source source : sources) {
         source.translations[index] = union.getTranslation(source.getStoredDictionary(index));
       }
-      dictionaries.add(union.getDictionary());
+      dictionaries.add(union.dictionary());
       keys.add(axis.dimensions().stream().map(DimensionKey::new).toList());
     }
   }
@@ -105,7 +106,7 @@ final class QueryAxes {
             sources.size(),
             (index, tuple) -> encoder.accept(sources.get(index), tuple));
     for (int index = 0; index < codes.length; index++) {
-      sources.get(index).translations[dictionaries.size() - 1][0] = codes[index];
+      sources.get(index).translations[dictionaries.size() - 1] = new Translation(codes[index]);
     }
   }
 

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.serving.scan;
 
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.serving.table.Axis;
 import com.caravel.adrollup.serving.table.Rollup;
 import com.caravel.adrollup.serving.table.TableFile;
@@ -31,8 +33,11 @@ final class RollupChoice {
         axis++;
       }
       if (axis == stored.size()) {
-        throw new IllegalArgumentException(
-            "Table %s lacks dimensions=%s"
+        // With this code, the coordinator turns to the shards.
+        throw new ServiceException(
+            ErrorCategory.TOO_LARGE,
+            "query_memory_exceeded",
+            "Table %s had too many values to keep dimensions=%s"
                 .formatted(table.getPath(), axes.get(index).dimensions()));
       }
       storedAxes[QueryAxes.FIRST_STORED + index] = axis;

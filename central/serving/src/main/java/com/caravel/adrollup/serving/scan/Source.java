@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeBuckets;
 import com.caravel.adrollup.serving.dictionary.StoredDictionary;
+import com.caravel.adrollup.serving.dictionary.Translation;
 import com.caravel.adrollup.serving.table.Axis;
 import com.caravel.adrollup.serving.table.Rollup;
 import com.caravel.adrollup.serving.table.Section;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * source of its own.
  */
 final class Source {
+  private static final Translation FIRST_CODE = new Translation(0);
+
   final TableFile table;
   final Section section;
   final RollupChoice choice;
@@ -37,7 +40,7 @@ final class Source {
   final int[] storedAxes;
 
   /** By axis, the report's code of each stored code. An axis that is not stored has one code. */
-  final int[][] translations;
+  final Translation[] translations;
 
   /** By index of the table's event type, its {@link SumColumns#mapSums}. */
   final int[][] sumTargets;
@@ -62,7 +65,8 @@ final class Source {
             ? rollups.get(index + 1)
             : null;
     storedAxes = choice.storedAxes;
-    translations = new int[storedAxes.length][1];
+    translations = new Translation[storedAxes.length];
+    Arrays.fill(translations, FIRST_CODE);
     sumTargets = new int[table.getMetadata().types().size()][];
   }
 
@@ -130,8 +134,8 @@ final class Source {
   int[] computeBounds() {
     int[] bounds = new int[2 * storedAxes.length];
     for (int axis = 0; axis < storedAxes.length; axis++) {
-      bounds[2 * axis] = translations[axis][0];
-      bounds[2 * axis + 1] = translations[axis][translations[axis].length - 1];
+      bounds[2 * axis] = translations[axis].translateCode(0);
+      bounds[2 * axis + 1] = translations[axis].translateCode(translations[axis].size() - 1);
     }
     bounds[2 * QueryAxes.TIME] = Integer.MAX_VALUE;
     for (int code : runs.timeCodes) {

@@ -9,6 +9,7 @@ import com.caravel.adrollup.engine.schedule.Job;
 import com.caravel.adrollup.model.ObjectPool;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.serving.dictionary.UnionCache;
+import com.caravel.adrollup.serving.table.ServingTable;
 import com.caravel.adrollup.serving.table.TableFile;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.MemoryBudget;
@@ -24,7 +25,7 @@ public final class TableEngine implements TableScanner {
   /** Guessing ends once it has read this share of the plan's rows. */
   private static final int GUESS_BUDGET_DIVISOR = 4;
 
-  private static final int WINDOW_SHARE_DIVISOR = 3;
+  private static final int WINDOW_SHARE_DIVISOR = 4;
 
   private final Resources resources;
   private final int parallelism;
@@ -62,6 +63,11 @@ public final class TableEngine implements TableScanner {
     GroupSelection all = new Subquery(query).selectReport(Integer.MAX_VALUE);
     return Source.estimateRowCount(
         Source.listSources(new ScanInput(query, all, List.of(read), List.of(), false)));
+  }
+
+  /** Merges the dictionaries of new tables before a report needs them. Call it on a worker. */
+  public void prepareTables(List<ServingTable> tables) {
+    unions.prepareUnions(tables.stream().map(TableFile.class::cast).toList());
   }
 
   /** Returns the heap size of the cached dictionaries. */

@@ -71,7 +71,7 @@ public final class SealExporter {
         List.of(
             selection.seal(),
             selection.slot().advertiser(),
-            selection.slot().listDimensions(),
+            selection.dimensions(),
             partition.count(),
             request.cursor(),
             request.fingerprintsOnly());
@@ -89,7 +89,7 @@ public final class SealExporter {
 
   private PageCache.Pages encodePages(ExportRequest request, ScanSource source, DigestMap digests) {
     DigestMap remaining = digests.filterKeys(id -> id >= request.cursor().advertiser());
-    List<Axis> keyAxes = InputRows.listKeyAxes(request.selection().slot().listDimensions());
+    List<Axis> keyAxes = InputRows.listKeyAxes(request.selection().dimensions());
     RowChunk chunk =
         new RowChunk(
             keyAxes,
@@ -121,7 +121,7 @@ public final class SealExporter {
   private static @Nullable Cursor fillChunk(
       RowChunk chunk, ScanSource source, ExportRequest request, long[] advertisers) {
     long dayStartMs = request.selection().seal().dayStartMs();
-    Set<Dimension> dimensions = Set.copyOf(request.selection().slot().listDimensions());
+    Set<Dimension> dimensions = Set.copyOf(request.selection().dimensions());
     for (long advertiser : advertisers) {
       long startOffset =
           advertiser == request.cursor().advertiser() ? request.cursor().rowOffset() : 0;

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.shard;
 
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.SavedRange;
@@ -78,7 +79,8 @@ public final class SealProtocol {
   }
 
   /** The events of a seal that belong in one table. */
-  public record Selection(Seal seal, TableSlot slot, List<Long> excludedAdvertisers) {
+  public record Selection(
+      Seal seal, TableSlot slot, List<Dimension> dimensions, List<Long> excludedAdvertisers) {
     boolean containsAdvertiser(long advertiser) {
       return slot.containsAdvertiser(advertiser) && !excludedAdvertisers.contains(advertiser);
     }

@@ -39,13 +39,13 @@ public record TableSpec(
     }
   }
 
-  /** Returns the position of {@code dimension} among the dimensions, which must have it. */
-  public int findKeyIndex(Dimension dimension) {
-    int keyIndex = dimensions.indexOf(dimension);
-    if (keyIndex < 0) {
-      throw new IllegalArgumentException("dimensions=%s lacks %s".formatted(dimensions, dimension));
-    }
-    return keyIndex;
+  public TableSpec omitDimensions(List<Dimension> omitted) {
+    return new TableSpec(
+        family,
+        fromMs,
+        toMs,
+        dimensions.stream().filter(dimension -> !omitted.contains(dimension)).toList(),
+        partition);
   }
 
   public int countCells() {

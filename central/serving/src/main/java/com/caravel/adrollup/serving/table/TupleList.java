@@ -16,8 +16,18 @@ public final class TupleList {
   public static final int MAX_BYTES = 1 << 29;
 
   private final ByteOutput bytes = new ByteOutput();
-  private int[] offsets = new int[16];
+  private int[] offsets;
   private int size;
+
+  public TupleList() {
+    this(15, 0);
+  }
+
+  /** Creates a list with room for {@code tupleCount} tuples of {@code byteCount} bytes in all. */
+  public TupleList(int tupleCount, int byteCount) {
+    offsets = new int[tupleCount + 1];
+    var _ = bytes.reserveBytes(byteCount);
+  }
 
   /** Returns the tuples [offsets[i], offsets[i + 1]) of {@code source}, where offsets[0] is 0. */
   public static TupleList copyTuples(byte[] source, int[] offsets) {
@@ -75,6 +85,45 @@ public final class TupleList {
       offsets = Arrays.copyOf(offsets, 2 * size);
     }
     offsets[size] = bytes.getLength();
+  }
+
+  /** Appends the tuples [start, end) of {@code source}. */
+  public void addTuples(TupleList source, int start, int end) {
+    int byteCount = source.offsets[end] - source.offsets[start];
+    int distance = bytes.getLength() - source.offsets[start];
+    System.arraycopy(
+        source.getBytes(),
+        source.offsets[start],
+        bytes.reserveBytes(byteCount),
+        bytes.getLength(),
+        byteCount);
+    bytes.setLength(bytes.getLength() + byteCount);
+    if (size + end - start >= offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * (size + end - start));
+    }
+    for (int index = start; index < end; index++) {
+      offsets[++size] = source.offsets[index + 1] + distance;
+    }
+  }
+
+  /**
+   * Returns the index of tuple[0, length) in this sorted list, or -1 minus the number of lower
+   * ones. No tuple before {@code start} may be as high, and it is fastest if the result is near
+   * that.
+   */
+  public int searchFrom(int start, byte[] tuple, int length) {
+    int low = start;
+    int high = size;
+    for (int step = 1; low < high; step = high == size ? 2 * step : step) {
+      int index = high == size ? Math.min(size - 1, low + step - 1) : (low + high) >>> 1;
+      int comparison = compareTuple(index, tuple, 0, length);
+      if (comparison == 0) {
+        return index;
+      }
+      low = comparison < 0 ? index + 1 : low;
+      high = comparison < 0 ? high : index;
+    }
+    return -1 - low;
   }
 
   /** Adds a tuple unless it equals the last one, and returns its index. */
