@@ -121,3 +121,8 @@ Commit 0387fc52 on 19 machines of 4 cores: four shards, a site 250 ms away, and 
 
 With CUBIC, 69% of the peak's answers were `partial`, and none of the sampled ones was wrong. The backlog had not drained when the run ended, so its check
 of the totals failed. The other run's totals were exact.
+
+## Serving tables on four shards
+
+Questions, before 66 machines are used again: are the tables built on disks like those, how long does that take beside ingest and reports, and what does a report then
+cost? Twelve central machines with a quarter of the events give each shard the same rows as at full size.
