@@ -43,11 +43,23 @@ class ReportPropertyTest {
   private static final int QUERY_COUNT = 45;
   private static final Map<Long, String> CURRENCIES = Map.of(1L, "USD", 2L, "JPY", 3L, "USD");
   private static final List<String> SUMS = List.of("events", "cost_micros", "revenue_micros");
+  private static final String PAIR_LIST =
+      IntStream.range(0, 600)
+          .mapToObj(
+              index ->
+                  ("{'all': [{'dimension': 'publisher', 'op': 'in', 'values': ['p%d', 'p%d']},"
+                          + " {'dimension': 'campaign', 'op': 'in', 'values': [%d]}]}")
+                      .formatted(index, 5 * index, index % 4))
+          .collect(
+              Collectors.joining(
+                  ",", "{'any': [", ", {'dimension': 'device', 'op': 'in', 'values': ['']}]}"));
   private static final List<String> FILTERS =
       List.of(
           "{'dimension': 'type', 'op': 'not_in', 'values': ['click']}",
           "{'any': [{'dimension': 'type', 'op': 'starts_with', 'values': ['c']}, {'dimension': 'campaign', 'op': 'in', 'values': [1]}]}",
           "{'dimension': 'hour_of_day', 'op': 'between', 'values': [1, 9]}",
+          PAIR_LIST,
+          "{'not': %s}".formatted(PAIR_LIST),
           "{'any': [{'dimension': 'day_of_week', 'op': 'in', 'values': [6, 7]}, {'not': {'dimension': 'hour_of_day', 'op': 'between', 'values': [2, 22]}}]}",
           "{'any': [{'dimension': 'campaign', 'op': 'between', 'values': [1, 2]}, {'dimension': 'publisher', 'op': 'ends_with', 'values': ['7', '00']}]}",
           "{'dimension': 'currency', 'op': 'in', 'values': ['usd'], 'ignore_case': true}",

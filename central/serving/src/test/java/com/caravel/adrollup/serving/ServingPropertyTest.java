@@ -13,6 +13,7 @@ import com.caravel.adrollup.workload.EventGenerator;
 import com.caravel.adrollup.workload.QueryClass;
 import com.caravel.adrollup.workload.QueryGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -145,6 +146,23 @@ class ServingPropertyTest {
         filter.put("dimension", "hour_of_day").putArray("values").add(random.nextInt(9)).add(17);
       } else {
         filter.put("dimension", "creative").putArray("values").add(1).add(Long.MAX_VALUE / 2);
+      }
+    }
+    if (random.nextInt(6) == 0) {
+      ObjectNode filter = request.withArrayProperty("filters").addObject();
+      ArrayNode pairs = (random.nextBoolean() ? filter : filter.putObject("not")).putArray("any");
+      for (int index = 0; index < 5; index++) {
+        ArrayNode pair = pairs.addObject().putArray("all");
+        pair.addObject()
+            .put("dimension", "creative")
+            .put("op", "in")
+            .putArray("values")
+            .add(index % 3);
+        pair.addObject()
+            .put("dimension", "placement")
+            .put("op", "in")
+            .putArray("values")
+            .add("shared-" + random.nextInt(4));
       }
     }
     if (request.path("group_by").size() > 1 && random.nextInt(5) == 0) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -51,6 +52,7 @@ public sealed interface RowCondition {
       case Junction junction ->
           junction.operands().forEach(operand -> dimensions.addAll(operand.getDimensions()));
       case Values values -> dimensions.add(values.dimension());
+      case Combinations combinations -> dimensions.addAll(combinations.dimensions());
       case Points points ->
           points.coordinates().forEach(coordinate -> dimensions.add(coordinate.dimension()));
       case Times _, Types _ -> {}
@@ -65,6 +67,11 @@ public sealed interface RowCondition {
               !junction.requiresAll(),
               junction.operands().stream().map(RowCondition::negate).toList());
       case Values values -> new Values(values.dimension(), values.tupleSets(), !values.negated());
+      case Combinations combinations ->
+          new Combinations(
+              combinations.dimensions(),
+              combinations.termsByTuple(),
+              combinations.numberTest().negate());
       case Times times -> new Times(times.predicate().negate());
       case Types types -> new Types(~types.typeMask());
       case Points _ -> matchAll().negate();
@@ -79,6 +86,18 @@ public sealed interface RowCondition {
    * Membership must depend only on the tuple's value of dimension.
    */
   record Values(Dimension dimension, Function<StoreDictionary, TupleSet> tupleSets, boolean negated)
+      implements RowCondition {}
+
+  /**
+   * Holds if numberTest accepts the sum of one term for each of dimensions.
+   *
+   * @param termsByTuple returns for each dimension the term of a tuple in a dictionary, which must
+   *     depend only on the tuple's value of that dimension
+   */
+  record Combinations(
+      List<Dimension> dimensions,
+      Function<StoreDictionary, List<IntToLongFunction>> termsByTuple,
+      LongPredicate numberTest)
       implements RowCondition {}
 
   /** Tests the event time. The result must be the same throughout each of the request's buckets. */

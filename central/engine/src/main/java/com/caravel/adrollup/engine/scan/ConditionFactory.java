@@ -4,18 +4,22 @@ import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.query.CombinationList;
 import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.store.RowCondition;
 import com.caravel.adrollup.store.StoreDictionary;
 import com.caravel.adrollup.store.TupleSet;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Creates the {@link RowCondition}s of one query, whose tables come from {@code memory}. */
 public record ConditionFactory(DictionaryCache dictionaries, MemoryQuota.Account memory) {
@@ -40,21 +44,22 @@ public record ConditionFactory(DictionaryCache dictionaries, MemoryQuota.Account
                   .sorted(Comparator.comparingInt(ConditionFactory::rankSelectivity))
                   .map(this::compileFilter)
                   .toList());
-      case Filter.Any any ->
-          RowCondition.anyOf(any.operands().stream().map(this::compileFilter).toList());
+      case Filter.Any any -> {
+        CombinationList.Alternatives alternatives = CombinationList.findLists(any);
+        yield RowCondition.anyOf(
+            Stream.concat(
+                    alternatives.lists().stream().map(this::compileList),
+                    alternatives.others().stream().map(this::compileFilter))
+                .toList());
+      }
       case Filter.TypeIn(List<EventType> types) ->
           new RowCondition.Types(types.stream().mapToInt(type -> 1 << type.getCode()).sum());
-      case Filter.IdIn(Dimension dimension, List<Long> ids) ->
-          matchCodes(
-              dimension, view -> ids.stream().mapToInt(id -> view.findValueCode(dimension, id)));
       case Filter.IdBetween bounds ->
           matchValues(
               bounds.dimension(),
               view -> code -> bounds.matchesId(view.getLong(bounds.dimension(), code)));
-      case Filter.TextIn(Dimension dimension, List<String> texts) ->
-          matchCodes(
-              dimension,
-              view -> texts.stream().mapToInt(text -> view.findValueCode(dimension, text)));
+      case Filter.IdIn ids -> matchCodes(ids);
+      case Filter.TextIn texts -> matchCodes(texts);
       case Filter.TextLeaf pattern ->
           matchSets(pattern.dimension(), dictionary -> matchPattern(dictionary, pattern));
     };
@@ -126,9 +131,61 @@ public record ConditionFactory(DictionaryCache dictionaries, MemoryQuota.Account
     return code -> cache.applyAsInt(code) == 1;
   }
 
-  private RowCondition matchCodes(Dimension dimension, Function<StoreDictionary, IntStream> codes) {
+  private RowCondition matchCodes(Filter.Leaf leaf) {
     return matchSets(
-        dimension, view -> ValueSet.ofCodes(view, dimension, codes.apply(view), memory));
+        leaf.dimension(),
+        view -> ValueSet.ofCodes(view, leaf.dimension(), findCodes(view, leaf), memory));
+  }
+
+  /** Returns the code of each value of an {@code in}, which is negative if dictionary lacks it. */
+  private static IntStream findCodes(StoreDictionary dictionary, Filter.Leaf leaf) {
+    Dimension dimension = leaf.dimension();
+    return leaf instanceof Filter.IdIn ids
+        ? ids.values().stream().mapToInt(id -> dictionary.findValueCode(dimension, id))
+        : ((Filter.TextIn) leaf)
+            .values().stream().mapToInt(text -> dictionary.findValueCode(dimension, text));
+  }
+
+  /** The conjuncts for single dimensions skip blocks, and leave few rows for the lookup. */
+  private RowCondition compileList(CombinationList list) {
+    List<Filter.Leaf> leaves = list.getLeaves();
+    RowCondition values = RowCondition.allOf(leaves.stream().map(this::matchCodes).toList());
+    if (leaves.size() == 1) {
+      return values;
+    }
+    Map<StoreDictionary, List<IntToLongFunction>> terms = new ConcurrentHashMap<>();
+    Function<StoreDictionary, List<IntToLongFunction>> termFactory =
+        dictionary ->
+            IntStream.range(0, leaves.size())
+                .mapToObj(index -> createTerms(dictionaries.createView(dictionary), list, index))
+                .toList();
+    return values.and(
+        new RowCondition.Combinations(
+            leaves.stream().map(Filter.Leaf::dimension).toList(),
+            dictionary -> terms.computeIfAbsent(dictionary, termFactory),
+            list::containsNumber));
+  }
+
+  private static IntToLongFunction createTerms(
+      StoreDictionary dictionary, CombinationList list, int leafIndex) {
+    Filter.Leaf leaf = list.getLeaves().get(leafIndex);
+    int[] codes = findCodes(dictionary, leaf).toArray();
+    // Each entry has a code above its value's index.
+    long[] entries =
+        IntStream.range(0, codes.length)
+            .filter(index -> codes[index] >= 0)
+            .mapToLong(index -> ((long) codes[index] << Integer.SIZE) | index)
+            .sorted()
+            .toArray();
+    int[] sortedCodes =
+        Arrays.stream(entries).mapToInt(entry -> (int) (entry >>> Integer.SIZE)).toArray();
+    return tuple -> {
+      int position =
+          Arrays.binarySearch(sortedCodes, dictionary.getValueCode(leaf.dimension(), tuple));
+      return position < 0
+          ? CombinationList.ABSENT_TERM
+          : list.getTerm(leafIndex, (int) entries[position]);
+    };
   }
 
   private static int rankSelectivity(Filter filter) {

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -112,6 +113,20 @@ public final class RowBatch {
       for (int row = 0; row < selectedCount; row++) {
         matches[row] ^= 1;
       }
+    }
+  }
+
+  void matchCombinations(RowCondition.Combinations condition, int[] matches) {
+    List<IntToLongFunction> terms = condition.termsByTuple().apply(getScan().getDictionary());
+    long[] numbers = new long[selectedCount];
+    for (int index = 0; index < terms.size(); index++) {
+      int[] tuples = readStoredTupleCodes(condition.dimensions().get(index).getGroup());
+      for (int row = 0; row < selectedCount; row++) {
+        numbers[row] += terms.get(index).applyAsLong(tuples[row]);
+      }
+    }
+    for (int row = 0; row < selectedCount; row++) {
+      matches[row] = condition.numberTest().test(numbers[row]) ? 1 : 0;
     }
   }
 

@@ -23,6 +23,8 @@ public interface RowPredicate {
         yield requireMatches(operands, junction.requiresAll() ? operands.size() : 1);
       }
       case RowCondition.Values values -> (batch, matches) -> batch.matchValues(values, matches);
+      case RowCondition.Combinations combinations ->
+          (batch, matches) -> batch.matchCombinations(combinations, matches);
       case RowCondition.Times times ->
           (batch, matches) -> batch.matchTimes(times.predicate(), matches);
       case RowCondition.Points _ ->

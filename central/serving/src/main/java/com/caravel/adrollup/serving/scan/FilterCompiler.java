@@ -3,6 +3,7 @@ package com.caravel.adrollup.serving.scan;
 import com.caravel.adrollup.engine.result.KeyRestriction;
 import com.caravel.adrollup.engine.result.RowScope;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.query.CombinationList;
 import com.caravel.adrollup.model.query.DerivedKey;
 import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.query.Filter;
@@ -19,6 +20,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -49,7 +51,14 @@ record FilterCompiler(QueryAxes axes, long rowCount) {
     return switch (filter) {
       case Filter.Not not -> compileNode(not.operand(), !negated);
       case Filter.All all -> compileJunction(all.operands(), !negated, negated);
-      case Filter.Any any -> compileJunction(any.operands(), negated, negated);
+      case Filter.Any any -> {
+        CombinationList.Alternatives alternatives = CombinationList.findLists(any);
+        yield joinOperands(
+            Stream.concat(
+                alternatives.lists().stream().map(list -> compileList(list, negated)),
+                alternatives.others().stream().map(operand -> compileNode(operand, negated))),
+            negated);
+      }
       case Filter.TypeIn types -> {
         QueryAxes.Column column = axes.findColumn(DerivedKey.TYPE);
         List<String> names = types.types().stream().map(EventType::getApiName).toList();
@@ -73,8 +82,51 @@ record FilterCompiler(QueryAxes axes, long rowCount) {
   }
 
   private KeyFilter compileJunction(List<Filter> operands, boolean requiresAll, boolean negated) {
-    KeyFilter.Junction junction =
-        join(requiresAll, operands.stream().map(operand -> compileNode(operand, negated)).toList());
+    return joinOperands(
+        operands.stream().map(operand -> compileNode(operand, negated)), requiresAll);
+  }
+
+  private KeyFilter compileList(CombinationList list, boolean negated) {
+    List<Filter.Leaf> leaves = list.getLeaves();
+    List<Integer> listAxes = new ArrayList<>();
+    List<IntToLongFunction> terms = new ArrayList<>();
+    for (Filter.Leaf leaf : leaves) {
+      int leafIndex = terms.size();
+      QueryAxes.Column column = axes.findColumn(new DimensionKey(leaf.dimension()));
+      int[] ranks =
+          (leaf instanceof Filter.TextIn texts
+                  ? findTexts(column.values(), texts.values())
+                  : findRanks(column.values(), leaf))
+              .toArray();
+      int[] valueIndexesByRank = new int[column.values().getValueCount()];
+      Arrays.fill(valueIndexesByRank, -1);
+      for (int index = 0; index < ranks.length; index++) {
+        if (ranks[index] >= 0) {
+          valueIndexesByRank[ranks[index]] = index;
+        }
+      }
+      int[] ranksByCode = column.values().getRanksByCode();
+      listAxes.add(column.axis());
+      terms.add(
+          code -> {
+            int valueIndex = valueIndexesByRank[ranksByCode[code]];
+            return valueIndex < 0
+                ? CombinationList.ABSENT_TERM
+                : list.getTerm(leafIndex, valueIndex);
+          });
+    }
+    return joinOperands(
+        Stream.concat(
+            leaves.stream().map(leaf -> compileNode(leaf, negated)),
+            Stream.of(
+                    new KeyFilter.Combinations(
+                        listAxes, terms, number -> list.containsNumber(number) != negated))
+                .filter(_ -> leaves.size() > 1)),
+        !negated);
+  }
+
+  private static KeyFilter joinOperands(Stream<KeyFilter> operands, boolean requiresAll) {
+    KeyFilter.Junction junction = join(requiresAll, operands.toList());
     return junction.operands().size() == 1 ? junction.operands().getFirst() : junction;
   }
 

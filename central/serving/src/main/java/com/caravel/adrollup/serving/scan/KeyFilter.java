@@ -3,6 +3,8 @@ package com.caravel.adrollup.serving.scan;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A report's filter over the codes of its axes. Negations are part of the sets. Immutable. */
@@ -88,6 +90,37 @@ sealed interface KeyFilter {
       int[] codes = keys.getCodes(axis);
       for (int position = 0; position < keys.count; position++) {
         matches[position] = predicate.test(codes[keys.indexes[position]]) ? 1 : 0;
+      }
+    }
+  }
+
+  /**
+   * Holds if {@code numberTest} accepts the sum of one term for the code on each of {@code axes}.
+   * It skips no leaf.
+   */
+  record Combinations(List<Integer> axes, List<IntToLongFunction> terms, LongPredicate numberTest)
+      implements KeyFilter {
+    @Override
+    public boolean acceptsAny(int[] bounds) {
+      return true;
+    }
+
+    @Override
+    public boolean acceptsAll(int[] bounds) {
+      return false;
+    }
+
+    @Override
+    public void matchKeys(KeySelection keys, int[] matches) {
+      long[] numbers = new long[keys.count];
+      for (int index = 0; index < axes.size(); index++) {
+        int[] codes = keys.getCodes(axes.get(index));
+        for (int position = 0; position < keys.count; position++) {
+          numbers[position] += terms.get(index).applyAsLong(codes[keys.indexes[position]]);
+        }
+      }
+      for (int position = 0; position < keys.count; position++) {
+        matches[position] = numberTest.test(numbers[position]) ? 1 : 0;
       }
     }
   }

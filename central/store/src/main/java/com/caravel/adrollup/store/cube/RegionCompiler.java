@@ -63,6 +63,7 @@ final class RegionCompiler {
       }
       case RowCondition.Points points ->
           PointRegion.locatePoints(points, table, selectedCells, adjustment);
+      case RowCondition.Combinations combinations -> new CombinationRegion(combinations, table);
       case RowCondition.Types types -> Region.of(types.acceptsType(table.typeCode()));
       case RowCondition.Times times -> {
         BitSet cells = new BitSet();

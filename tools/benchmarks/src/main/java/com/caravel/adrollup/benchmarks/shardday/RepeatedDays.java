@@ -61,7 +61,7 @@ record RepeatedDays(List<StoreSnapshot> snapshots, int storedDayCount, int dayCo
               points.coordinates(),
               timeMs -> points.pointsByTimeMs().apply(timeMs + shiftMs),
               points.minTableRowCount());
-      case RowCondition.Values _, RowCondition.Types _ -> condition;
+      case RowCondition.Values _, RowCondition.Combinations _, RowCondition.Types _ -> condition;
     };
   }
 }
