@@ -19,6 +19,7 @@ import com.caravel.adrollup.cli.load.KafkaSourceCommand;
 import com.caravel.adrollup.cli.load.LoadCommand;
 import com.caravel.adrollup.cli.local.LocalCommand;
 import com.caravel.adrollup.cli.query.QueryCommand;
+import com.caravel.adrollup.cli.schema.SchemaCommand;
 import com.caravel.adrollup.cli.status.QueriesCommand;
 import com.caravel.adrollup.cli.status.StatusCommand;
 import com.caravel.adrollup.cli.topology.SiteCommand;
@@ -65,6 +66,7 @@ public final class Main {
           NodeCommand.class,
           TokenCommand.class,
           CatalogCommand.class,
+          SchemaCommand.class,
           CertificateCommand.class,
           StatusCommand.class,
           QueriesCommand.class,
@@ -108,8 +110,14 @@ public final class Main {
         return configureParser(root.addSubcommand(subcommand)).execute(arguments);
       }
     }
+    return createRootCommandLine().execute(arguments);
+  }
+
+  /** Returns the parser of all commands. */
+  public static CommandLine createRootCommandLine() {
+    CommandLine root = new CommandLine(new Main());
     SUBCOMMANDS.forEach(root::addSubcommand);
-    return configureParser(root.addSubcommand(CommandLine.HelpCommand.class)).execute(arguments);
+    return configureParser(root.addSubcommand(CommandLine.HelpCommand.class));
   }
 
   /** Returns a parser for command that prints expected failures as one line. */

@@ -82,12 +82,17 @@ class AccessControlTest {
     for (String nodeName : NODE_NAMES) {
       for (Route route : listRoutes(nodeName).filter(route -> route.scope() != null).toList()) {
         String name = route.method() + " " + route.path();
-        String documentedScope =
+        JsonNode security =
             openApi
                 .path("paths")
                 .path(route.path())
                 .path(route.method().toLowerCase(Locale.ROOT))
-                .at("/security/0/token/0")
+                .path("security");
+        // A route of both roles can list the scope of site nodes second.
+        String documentedScope =
+            security
+                .path(security.size() > 1 && nodeName.equals("east-1") ? 1 : 0)
+                .at("/token/0")
                 .asText();
         assertThat(documentedScope)
             .as("the scope of %s in openapi.yaml", name)

@@ -123,6 +123,6 @@ public final class ServingService {
   }
 
   private boolean isEnabled() {
-    return environment.settings().get(ServingSettings.ENABLED);
+    return ServingSettings.areTablesEnabled(environment.topology());
   }
 }

@@ -3,6 +3,10 @@ package com.caravel.adrollup.client;
 import static java.util.Objects.requireNonNull;
 
 import com.caravel.adrollup.model.event.EventType;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +27,17 @@ public final class AdEvent {
     }
   }
 
+  private static final Map<String, Type> TYPES_BY_NAME =
+      Arrays.stream(Type.values())
+          .collect(Collectors.toUnmodifiableMap(type -> type.modelType.getApiName(), type -> type));
+
   final String eventId;
   final long eventTimeMs;
-  final Type type;
+
+  /** Null for a declared type. */
+  final @Nullable Type type;
+
+  final String typeName;
   final long advertiser;
   long campaign;
   long adGroup;
@@ -44,10 +56,29 @@ public final class AdEvent {
   boolean isVoid;
   String reason = "";
 
+  /** The Strings and Longs of declared fields by name, or null if none was set. */
+  @Nullable Map<String, Object> declaredValues;
+
   public AdEvent(String eventId, long eventTimeMs, Type type, long advertiser) {
+    this(
+        eventId,
+        eventTimeMs,
+        type,
+        requireNonNull(type, "type").modelType.getApiName(),
+        advertiser);
+  }
+
+  /** Creates an event of a built-in type or of one that the cluster's schema declares. */
+  public AdEvent(String eventId, long eventTimeMs, String type, long advertiser) {
+    this(eventId, eventTimeMs, TYPES_BY_NAME.get(requireNonNull(type, "type")), type, advertiser);
+  }
+
+  private AdEvent(
+      String eventId, long eventTimeMs, @Nullable Type type, String typeName, long advertiser) {
     this.eventId = requireNonNull(eventId, "eventId");
     this.eventTimeMs = eventTimeMs;
-    this.type = requireNonNull(type, "type");
+    this.type = type;
+    this.typeName = typeName;
     this.advertiser = advertiser;
   }
 
@@ -116,6 +147,21 @@ public final class AdEvent {
     return this;
   }
 
+  /** Sets a string dimension that the cluster's schema declares. */
+  public AdEvent setDimension(String name, @Nullable String value) {
+    return setDeclaredValue(name, value == null ? "" : value);
+  }
+
+  /** Sets an integer dimension that the cluster's schema declares. */
+  public AdEvent setDimension(String name, long value) {
+    return setDeclaredValue(name, value);
+  }
+
+  /** Sets an amount that the cluster's schema declares. */
+  public AdEvent setAmount(String name, long value) {
+    return setDeclaredValue(name, value);
+  }
+
   /** Marks a correction: the highest revision wins. Needs a token with the backfill scope. */
   public AdEvent setRevision(int revision) {
     this.revision = revision;
@@ -137,5 +183,13 @@ public final class AdEvent {
   /** Returns the event as a JSON object of the HTTP API. */
   public String toJson() {
     return AdEventEncoder.formatEvent(this);
+  }
+
+  private AdEvent setDeclaredValue(String name, Object value) {
+    if (declaredValues == null) {
+      declaredValues = new LinkedHashMap<>();
+    }
+    declaredValues.put(requireNonNull(name, "name"), value);
+    return this;
   }
 }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Writes events as single-line JSON into a reused buffer, omitting defaults. Not thread-safe. */
@@ -89,7 +90,7 @@ final class AdEventEncoder {
     generator.writeString(event.eventId);
     generator.writeFieldName(EVENT_TIME);
     generator.writeNumber(event.eventTimeMs);
-    writeOptional(TYPE, event.type.modelType.getApiName());
+    writeOptional(TYPE, event.typeName);
     generator.writeFieldName(ADVERTISER);
     generator.writeNumber(event.advertiser);
     writeOptional(CAMPAIGN, event.campaign);
@@ -107,6 +108,15 @@ final class AdEventEncoder {
     writeOptional(REVENUE_MICROS, event.revenueMicros);
     writeOptional(REVISION, event.revision);
     writeOptional(REASON, event.reason);
+    if (event.declaredValues != null) {
+      for (Map.Entry<String, Object> field : event.declaredValues.entrySet()) {
+        if (field.getValue() instanceof Long number) {
+          generator.writeNumberField(field.getKey(), number);
+        } else {
+          generator.writeStringField(field.getKey(), (String) field.getValue());
+        }
+      }
+    }
     if (event.isVoid) {
       generator.writeBooleanField("void", true);
     }

@@ -9,6 +9,7 @@ import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventIds;
 import com.caravel.adrollup.model.event.Tuples;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An event whose strings have been converted to UTF-8, which needs no lock. */
@@ -30,7 +31,11 @@ final class ColumnarRow {
   ColumnarRow(AdEvent event) {
     this.event = event;
     isEncodable =
-        !event.eventId.isEmpty() && event.revision >= 0 && event.revision <= Event.MAX_REVISION;
+        event.type != null
+            && event.declaredValues == null
+            && !event.eventId.isEmpty()
+            && event.revision >= 0
+            && event.revision <= Event.MAX_REVISION;
     id = encodeText(event.eventId, EventIds.MAX_TEXT_BYTES);
     values =
         new byte[][] {
@@ -46,7 +51,7 @@ final class ColumnarRow {
     encodeText(event.reason, Event.MAX_REASON_BYTES);
   }
 
-  /** Returns false for an invalid event that the columnar format cannot represent. */
+  /** Returns false for declared fields, and for invalid values that the format cannot represent. */
   boolean isEncodable() {
     return isEncodable;
   }
@@ -78,7 +83,7 @@ final class ColumnarRow {
     builder.setReason(event.reason);
     builder.finishRow(
         event.eventTimeMs,
-        event.type.modelType.getCode(),
+        Objects.requireNonNull(event.type).modelType.getCode(),
         event.costMicros,
         event.revenueMicros,
         event.revision,

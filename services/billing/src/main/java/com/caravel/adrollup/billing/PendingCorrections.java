@@ -59,7 +59,7 @@ public record PendingCorrections(
         continue;
       }
       ReportQuery query =
-          OpenVoids.createCountQuery(openVoid.selection()).toBuilder()
+          OpenVoids.createCountQuery(openVoid.selection(), openVoids.getSchema()).toBuilder()
               .range(fromMs, toMs)
               .options(new ReportOptions(requirement, false, null, false))
               .build();

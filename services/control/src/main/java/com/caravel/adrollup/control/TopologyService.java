@@ -8,6 +8,7 @@ import com.caravel.adrollup.mirror.DiskRegistry;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.schema.SchemaRules;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.topology.NodeRole;
@@ -118,6 +119,9 @@ public final class TopologyService {
               .formatted(level, currentLevel, FeatureLevel.LATEST));
     }
     TopologyRules.checkTopology(candidate);
+    if (candidate.version() > current.version()) {
+      SchemaRules.checkSuccessor(current.schema(), candidate.schema());
+    }
     environment.topologyStore().verifySignature(candidate);
     if (candidate.version() > current.version() + 1) {
       throw TopologyRules.createConflict(

@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.reconcile.OpenVoids.OpenVoid;
 import com.caravel.adrollup.store.Grain;
@@ -19,7 +20,8 @@ record OpenVoidGate(
     ReconciledView.QueryExecutor executor,
     TimeRange range,
     LongFunction<List<TimeRange>> rangesByAdvertiser,
-    long floorMs) {
+    long floorMs,
+    Schema schema) {
   void checkVoid(OpenVoid openVoid) throws InterruptedException {
     TimeRange selected = openVoid.parseRange();
     long fromMs = Math.max(selected.fromMs(), range.fromMs());
@@ -32,10 +34,10 @@ record OpenVoidGate(
   void checkQuery(
       OpenVoid openVoid, ReportQuery query, ReconciledView.QueryExecutor snapshotExecutor)
       throws InterruptedException {
-    Long advertiser = OpenVoids.createCountQuery(openVoid.selection()).advertiser();
+    Long advertiser = OpenVoids.createCountQuery(openVoid.selection(), schema).advertiser();
     if (advertiser == null || query.advertiser() == null || advertiser.equals(query.advertiser())) {
       TimeRange retained = new TimeRange(Math.max(query.fromMs(), floorMs), query.toMs());
-      new OpenVoidGate(snapshotExecutor, range, rangesByAdvertiser, floorMs)
+      new OpenVoidGate(snapshotExecutor, range, rangesByAdvertiser, floorMs, schema)
           .checkRetained(openVoid, intersectRanges(openVoid.parseRange(), retained));
     }
   }
@@ -60,7 +62,7 @@ record OpenVoidGate(
 
   /** Throws unless the rollups show that openVoid selects no billed event in expired. */
   private void checkExpired(OpenVoid openVoid, TimeRange expired) throws InterruptedException {
-    Long onlyAdvertiser = OpenVoids.createCountQuery(openVoid.selection()).advertiser();
+    Long onlyAdvertiser = OpenVoids.createCountQuery(openVoid.selection(), schema).advertiser();
     if (isEmpty(expired) || (onlyAdvertiser != null && !isBilled(onlyAdvertiser, expired))) {
       return;
     }
@@ -101,7 +103,7 @@ record OpenVoidGate(
         ? Map.of()
         : openVoid.countEvents(
             executor.executeQuery(
-                OpenVoids.createCountQuery(openVoid.selection()).toBuilder()
+                OpenVoids.createCountQuery(openVoid.selection(), schema).toBuilder()
                     .range(part.fromMs(), part.toMs())
                     .build()));
   }

@@ -9,11 +9,14 @@ import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.query.DimensionKey;
+import com.caravel.adrollup.model.query.FieldNames;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.schema.FieldState;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.query.result.ReportRow;
@@ -25,7 +28,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,15 +52,6 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
   /** A request outranks a closing of the same revision, which may exist only at backup_url. */
   private static final int REQUEST_VERSION_INCREMENT = 2;
 
-  private static final Map<String, Metric> COUNTS_BY_TYPE =
-      Map.of(
-          "impression",
-          Metric.IMPRESSIONS,
-          "click",
-          Metric.CLICKS,
-          "conversion",
-          Metric.CONVERSIONS);
-
   /**
    * Its JSON form is that of the API.
    *
@@ -75,7 +68,9 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
     }
 
     public TimeRange parseRange() {
-      ReportQuery query = createCountQuery(selection);
+      ReportQuery query =
+          ReportQueryParser.parseSelection(
+              parseRequest(selection.deepCopy().retain("from", "to")), List.of());
       return new TimeRange(query.fromMs(), query.toMs());
     }
 
@@ -89,10 +84,11 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
 
     /** Returns the positive counts by advertiser in the answer to a {@link #createCountQuery}. */
     public Map<Long, Long> countEvents(Report report) {
-      Collection<Metric> counts = listCounts(parseRequest(selection));
+
       Map<Long, Long> countsByAdvertiser = new TreeMap<>();
       for (ReportRow row : report.rows()) {
-        countsByAdvertiser.put(row.getLongKey(0), counts.stream().mapToLong(row::getLowBits).sum());
+        countsByAdvertiser.put(
+            row.getLongKey(0), row.getLowBits(report.query().metrics().getFirst()));
       }
       countsByAdvertiser.values().removeIf(count -> count == 0);
       return countsByAdvertiser;
@@ -115,10 +111,17 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
     }
   }
 
-  /** Returns the report by advertiser of selection, in which every type counts. */
-  public static ReportQuery createCountQuery(ObjectNode selection) {
-    return ReportQueryParser.parseSelection(parseRequest(selection), List.of("type")).toBuilder()
+  /** Returns the fields that a stored selection may name, which include retired ones. */
+  public Schema getSchema() {
+    return environment.topology().schema().activateFields(FieldState.RETIRED);
+  }
+
+  /** Returns the report by advertiser whose one metric counts the events of selection. */
+  public static ReportQuery createCountQuery(ObjectNode selection, Schema schema) {
+    RequestValue request = parseRequest(selection);
+    return ReportQueryParser.parseSelection(request, List.of("type"), null, schema).toBuilder()
         .groupBy(List.of(new DimensionKey(Dimension.ADVERTISER)))
+        .metrics(List.of(findCount(request, schema)))
         .build();
   }
 
@@ -129,8 +132,8 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
   public OpenVoid addVoid(RequestValue request) throws IOException, InterruptedException {
     ReportQuery query =
         ReportQueryParser.parseSelection(
-            request, List.of("type", "reason"), environment.clock().getWallTimeMs());
-    var _ = listCounts(request);
+            request, List.of("type", "reason"), environment.clock().getWallTimeMs(), getSchema());
+    var _ = findCount(request, getSchema());
     long floorMs = environment.settings().get(RetentionSettings.INGEST_FLOOR);
     if (query.fromMs() < floorMs) {
       boolean isExpired = query.fromMs() < environment.settings().get(RetentionSettings.RAW_FLOOR);
@@ -240,7 +243,8 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
             view::executeQuery,
             range,
             rangesByAdvertiser,
-            environment.settings().get(RetentionSettings.RAW_FLOOR));
+            environment.settings().get(RetentionSettings.RAW_FLOOR),
+            getSchema());
     for (OpenVoid openVoid : listVoids()) {
       gate.checkVoid(openVoid);
       view.addQueryCheck(
@@ -302,8 +306,11 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
     return RequestValue.parseTrustedBody(ByteBuffer.wrap(Json.toBytes(selection)));
   }
 
-  private static Collection<Metric> listCounts(RequestValue selection) {
+  private static Metric findCount(RequestValue selection, Schema schema) {
     RequestValue type = selection.getField("type");
-    return type.isPresent() ? List.of(type.asChoice(COUNTS_BY_TYPE)) : COUNTS_BY_TYPE.values();
+    FieldNames names = FieldNames.of(schema);
+    return type.isPresent()
+        ? names.getCountMetric(type.asChoice(names.getEventTypes()))
+        : Metric.EVENTS;
   }
 }

@@ -63,7 +63,8 @@ final class ColumnarEventReader {
               .formatted(IngestLimits.MAX_COLUMNAR_BYTES));
     }
     try {
-      return BatchCodec.decodeUntrusted(ByteBuffer.wrap(bytes), IngestLimits.MAX_COLUMNAR_ROWS);
+      return checkBuiltIn(
+          BatchCodec.decodeUntrusted(ByteBuffer.wrap(bytes), IngestLimits.MAX_COLUMNAR_ROWS));
     } catch (CorruptBatchException e) {
       throw ServiceException.invalidRequest("invalid_batch", String.valueOf(e.getMessage()));
     } catch (UnsupportedFormatException e) {
@@ -73,6 +74,19 @@ final class ColumnarEventReader {
           "unsupported_media_type",
           String.valueOf(e.getMessage()));
     }
+  }
+
+  /** A batch has declared fields by number, and so cannot show that it means this cluster's. */
+  private static EventBatch checkBuiltIn(EventBatch batch) {
+    if (!batch.getDeclaredColumns().isEmpty()
+        || (batch.computeTypeMask() & ~EventType.BUILT_IN_MASK) != 0) {
+      throw new ServiceException(
+          ErrorCategory.UNSUPPORTED_MEDIA_TYPE,
+          "unsupported_media_type",
+          BatchCodec.MEDIA_TYPE
+              + " takes only built-in fields and types; send declared ones as NDJSON");
+    }
+    return batch;
   }
 
   /** Passes all rows to sink. A row's line is its index plus one. */
@@ -153,7 +167,7 @@ final class ColumnarEventReader {
       byte[] bytes = batch.getTuples(group).getBytes();
       int tupleStart = batch.getTuples(group).getStart(batch.getCodes(group)[row]);
       for (int valueIndex = 0; valueIndex < group.getDimensionCount(); valueIndex++) {
-        EventField field = EventField.ALL.get(fieldIndex++);
+        EventField field = EventField.BUILT_IN.get(fieldIndex++);
         if (group.isNumeric()) {
           event.setInteger(field, Tuples.readLong(bytes, tupleStart, valueIndex));
         } else {

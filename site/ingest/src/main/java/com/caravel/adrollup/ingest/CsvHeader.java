@@ -69,7 +69,11 @@ record CsvHeader(String separator, int line, List<InputColumn> columns) {
   }
 
   static boolean isHeader(List<InputColumn> columns) {
-    return columns.stream().filter(column -> column.field() != null).count() >= MIN_KNOWN_COLUMNS;
+    return columns.stream().filter(column -> column.field() != null).count() >= MIN_KNOWN_COLUMNS
+        // Values of a row can equal declared names.
+        && columns.stream()
+            .map(InputColumn::field)
+            .anyMatch(field -> field != null && EventField.BUILT_IN.contains(field));
   }
 
   /** Returns the first delimiter that splits a line of prefix into the stated columns. */

@@ -12,6 +12,7 @@ import com.caravel.adrollup.model.event.Tuples;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +22,12 @@ import org.jspecify.annotations.Nullable;
  * throw. Not thread-safe.
  */
 public final class EventRecord {
-  private static final int FIELD_COUNT = EventField.ALL.size();
-  private static final int REQUIRED_BITS =
-      EventField.REQUIRED.stream().mapToInt(field -> 1 << field.index).sum();
+  private static final int FIELD_COUNT = InputSchema.MAX_FIELD_COUNT;
+  private static final byte ABSENT = 0;
+  private static final byte NULL = 1;
+  private static final byte PRESENT = 2;
+
+  private static final int BUILT_IN_COUNT = EventField.BUILT_IN.size();
   private static final int SLOT_BYTES = Dimension.MAX_VALUE_BYTES;
 
   /** By field index: a string's UTF-8 length, a type code, 0 or 1 for a boolean, or the integer. */
@@ -38,10 +42,11 @@ public final class EventRecord {
   private final char[] asciiChars = new char[64];
   private int stringByteCount;
 
-  /** One bit per field index: the fields that the record names, and those that are not null. */
-  private int namedBits;
+  /** By field index: ABSENT, NULL or PRESENT. */
+  private final byte[] states = new byte[FIELD_COUNT];
 
-  private int presentBits;
+  private EventField[] declaredFields;
+
   private @Nullable Rejection rejection;
 
   private ReadOptions options;
@@ -51,13 +56,26 @@ public final class EventRecord {
     this.options = options;
     this.rules = rules;
     Arrays.fill(stringSources, stringBytes);
+    declaredFields = listDeclaredFields(options);
   }
 
   /** Prepares for another input. */
   void configure(ReadOptions options, EventRules rules) {
+    clear();
+    if (options.schema() != this.options.schema()) {
+      declaredFields = listDeclaredFields(options);
+    }
     this.options = options;
     this.rules = rules;
-    clear();
+  }
+
+  private static EventField[] listDeclaredFields(ReadOptions options) {
+    return options.schema().listDeclaredFields().toArray(EventField[]::new);
+  }
+
+  /** Returns the fields and types of the current input. */
+  public InputSchema getSchema() {
+    return options.schema();
   }
 
   /** Sets field from its text form. */
@@ -160,7 +178,7 @@ public final class EventRecord {
   /** Records that field is null, which gives it its default. */
   void setNull(EventField field) {
     markPresent(field);
-    presentBits &= ~(1 << field.index);
+    states[field.index] = NULL;
   }
 
   void setVoid(boolean isVoid) {
@@ -177,7 +195,7 @@ public final class EventRecord {
             "unknown_field",
             "Unknown field "
                 + ErrorText.quote(name)
-                + "; correct its name, or list it in ignore_fields to drop it"));
+                + "; correct its name, declare it with 'adrollup schema apply', or list it in ignore_fields to drop it"));
   }
 
   /** Marks the record as invalid, unless it already has an error. */
@@ -207,10 +225,10 @@ public final class EventRecord {
 
   /** Discards the fields and the error of the current record. */
   void clear() {
-    Arrays.fill(values, 0);
+    int fieldCount = BUILT_IN_COUNT + declaredFields.length;
+    Arrays.fill(values, 0, fieldCount, 0);
+    Arrays.fill(states, 0, fieldCount, ABSENT);
     stringByteCount = 0;
-    namedBits = 0;
-    presentBits = 0;
     rejection = null;
   }
 
@@ -238,6 +256,11 @@ public final class EventRecord {
       }
       builder.finishTuple(group, tupleEnd);
     }
+    for (EventField field : declaredFields) {
+      if (values[field.index] != 0) {
+        appendDeclaredValue(field, builder);
+      }
+    }
     if (hasValue(EventField.REASON)) {
       builder.setReason(getString(EventField.REASON));
     }
@@ -250,6 +273,18 @@ public final class EventRecord {
         getLong(EventField.VOID) != 0);
   }
 
+  private void appendDeclaredValue(EventField field, EventBatchBuilder builder) {
+    long value = values[field.index];
+    if (field.group == null) {
+      builder.setAmount(Objects.requireNonNull(field.amount), value);
+    } else if (field.kind == Kind.ID) {
+      builder.setInteger(field.group, value);
+    } else {
+      int start = stringStarts[field.index];
+      builder.setValue(field.group, stringSources[field.index], start, start + (int) value);
+    }
+  }
+
   /** Returns an integer field, the time in epoch milliseconds, the type code, or 1 for void. */
   public long getLong(EventField field) {
     return values[field.index];
@@ -257,17 +292,19 @@ public final class EventRecord {
 
   /** Returns whether the input or a stated default gave field a value that is not null. */
   public boolean hasValue(EventField field) {
-    return (presentBits & (1 << field.index)) != 0;
+    return states[field.index] == PRESENT;
   }
 
   /** Returns whether the input has field, even if it is null. */
   public boolean hasField(EventField field) {
-    return (namedBits & (1 << field.index)) != 0;
+    return states[field.index] != ABSENT;
   }
 
   /** Returns a string field. */
   public String getString(EventField field) {
-    return new String(stringSources[field.index], stringStarts[field.index], getInt(field), UTF_8);
+    return getInt(field) == 0
+        ? ""
+        : new String(stringSources[field.index], stringStarts[field.index], getInt(field), UTF_8);
   }
 
   private int getInt(EventField field) {
@@ -276,30 +313,30 @@ public final class EventRecord {
 
   /** Returns false if the record has already named field. */
   private boolean markPresent(EventField field) {
-    int bit = 1 << field.index;
-    if ((namedBits & bit) != 0) {
+    if (hasField(field)) {
       reject(new Rejection("duplicate_field", field.getFieldName() + " occurs more than once"));
       return false;
     }
-    namedBits |= bit;
-    presentBits |= bit;
+    states[field.index] = PRESENT;
     return true;
   }
 
   private void applyDefault(EventField field, String text) {
-    int bit = 1 << field.index;
-    if ((presentBits & bit) == 0) {
-      namedBits &= ~bit;
+    if (!hasValue(field)) {
+      states[field.index] = ABSENT;
       setValue(field, text.toCharArray(), 0, text.length(), ValueForm.UNQUOTED);
     }
   }
 
   private @Nullable Rejection validateRecord(boolean isPartial) {
-    int missingBits = (isPartial ? 1 << EventField.EVENT_ID.index : REQUIRED_BITS) & ~presentBits;
-    if (missingBits != 0) {
+    if (!hasValue(EventField.EVENT_ID)
+        || !(isPartial
+            || (hasValue(EventField.EVENT_TIME)
+                && hasValue(EventField.TYPE)
+                && hasValue(EventField.ADVERTISER)))) {
       return new Rejection(
           "missing_field",
-          EventField.ALL.get(Integer.numberOfTrailingZeros(missingBits)).getFieldName()
+          EventField.REQUIRED.stream().filter(field -> !hasValue(field)).findFirst().orElseThrow()
               + " is required, but is absent, empty or null");
     }
     if (isPartial) {
@@ -318,10 +355,12 @@ public final class EventRecord {
     if (hasValue(EventField.REASON) && !rules.canSaveReasons()) {
       return new Rejection("invalid_value", "reason cannot be set by a row of this input");
     }
-    return rules.checkEvent(
-        getLong(EventField.EVENT_TIME),
-        getInt(EventField.REVISION),
-        getLong(EventField.ADVERTISER));
+    Rejection reason =
+        rules.checkEvent(
+            getLong(EventField.EVENT_TIME),
+            getInt(EventField.REVISION),
+            getLong(EventField.ADVERTISER));
+    return reason != null ? reason : options.schema().checkStagedFields(this);
   }
 
   private void storeString(EventField field, char[] text, int start, int end)

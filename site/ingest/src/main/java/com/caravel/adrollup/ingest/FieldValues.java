@@ -3,7 +3,6 @@ package com.caravel.adrollup.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.caravel.adrollup.ingest.EventField.Kind;
-import com.caravel.adrollup.model.event.EventType;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -11,10 +10,7 @@ import java.util.Arrays;
 
 /** Parses the canonical text of field values. Valid integers and types allocate nothing. */
 final class FieldValues {
-  private static final char[][] TYPE_NAMES_BY_CODE =
-      EventType.BUILT_IN.stream()
-          .map(type -> type.getApiName().toCharArray())
-          .toArray(char[][]::new);
+
   private static final char[][] BOOLEAN_NAMES = {"false".toCharArray(), "true".toCharArray()};
 
   /** Any number of this many decimal digits fits in an unsigned long. */
@@ -31,7 +27,7 @@ final class FieldValues {
           IsoTimes.startsWithDate(text, start, end)
               ? IsoTimes.parseTime(text, start, end, options)
               : parseInteger(kind, text, start, end);
-      case TYPE -> findName(kind, TYPE_NAMES_BY_CODE, text, start, end);
+      case TYPE -> options.schema().parseType(text, start, end);
       case BOOLEAN -> findName(kind, BOOLEAN_NAMES, text, start, end);
       case STRING -> throw new IllegalArgumentException("kind=STRING has no numeric form");
     };

@@ -242,6 +242,10 @@ final class FlatLineParser {
       event.setNull(field);
     } else if ((text == TRUE_TEXT || text == FALSE_TEXT) && field == EventField.VOID) {
       event.setVoid(text == TRUE_TEXT);
+    } else if ((text == TRUE_TEXT || text == FALSE_TEXT)
+        && field != null
+        && field.takesBooleanText()) {
+      event.setUtf8(field, bytes, start, start + length);
     } else if (field != null || (text != NULL_TEXT && text != TRUE_TEXT && text != FALSE_TEXT)) {
       return UNSUPPORTED;
     }

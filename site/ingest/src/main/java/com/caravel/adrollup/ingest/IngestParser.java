@@ -6,6 +6,7 @@ import com.caravel.adrollup.model.batch.BatchCompression;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.batch.EventBatchBuilder;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.schema.SchemaErrors;
 import com.github.luben.zstd.ZstdIOException;
 import java.io.EOFException;
 import java.io.IOException;
@@ -121,6 +122,9 @@ public final class IngestParser {
 
     @Override
     public void rejectRecord(LineError error, Supplier<String> recordText) {
+      if (error.code().equals(InputSchema.OUTDATED_CODE)) {
+        throw SchemaErrors.createOutdatedError(error.detail());
+      }
       rejectedCountsByCode.merge(error.code(), 1, Integer::sum);
       if (++rejectedCount <= IngestLimits.MAX_LISTED_ERRORS) {
         errors.add(error);

@@ -18,4 +18,10 @@ public record IngestResult(
     List<LineError> errors,
     Map<String, Integer> rejectedCountsByCode,
     Set<String> reasons,
-    long minEventTimeMs) {}
+    long minEventTimeMs) {
+  /** Returns whether a record was rejected for a field or a type that a schema could declare. */
+  public boolean hasUnknownNames() {
+    return rejectedCountsByCode.containsKey("unknown_field")
+        || errors.stream().anyMatch(LineError::hasUnknownName);
+  }
+}

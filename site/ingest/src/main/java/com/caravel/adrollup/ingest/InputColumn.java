@@ -5,15 +5,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A column of a CSV or Parquet input. Its field is null if the column is ignored or unknown. */
 record InputColumn(String name, @Nullable EventField field, boolean isIgnored) {
   private static final Pattern NAME_SEPARATORS = Pattern.compile("[\\h\\v_.\\x{FEFF}-]+");
-  private static final Map<String, EventField> FIELDS_BY_NORMALIZED_NAME =
-      EventField.ALL.stream()
-          .collect(Collectors.toMap(field -> normalizeName(field.getFieldName()), field -> field));
 
   /** The names that pandas gives to the row index of a data frame. */
   private static final Pattern INDEX_NAME = Pattern.compile("__index_level_\\d+__|Unnamed: 0");
@@ -43,7 +39,7 @@ record InputColumn(String name, @Nullable EventField field, boolean isIgnored) {
     }
     return new InputColumn(
         name,
-        FIELDS_BY_NORMALIZED_NAME.get(normalizedName),
+        options.schema().findColumn(name),
         INDEX_NAME.matcher(name).matches() || name.equals(EventField.SAVED_AT_NAME));
   }
 

@@ -78,7 +78,7 @@ final class JsonEventParser {
     objectStart.successor = null;
     keysByName.clear();
     addKey(EventField.SAVED_AT_NAME, null);
-    EventField.ALL.forEach(field -> addKey(field.getFieldName(), field));
+    newOptions.schema().getFields().forEach(field -> addKey(field.getFieldName(), field));
     newOptions.fieldsBySourceName().forEach(this::addKey);
     newOptions.ignoredFields().forEach(name -> addKey(name, null));
   }
@@ -169,7 +169,7 @@ final class JsonEventParser {
     String reason = describeError(error);
     event.clear();
     if (fieldIndex >= 0 && valueStart < eventEnd) {
-      EventField field = EventField.ALL.get(fieldIndex);
+      EventField field = event.getSchema().getFields().get(fieldIndex);
       String rest = new String(bytes, valueStart, eventEnd - valueStart, UTF_8);
       if (rest.startsWith("\"")
           && (ENCODING_ERROR.matcher(reason).find() || rest.indexOf(Utf8Buffer.SUBSTITUTE) >= 0)) {
@@ -224,6 +224,8 @@ final class JsonEventParser {
       event.setNull(field);
     } else if ((first == 't' || first == 'f') && field == EventField.VOID) {
       event.setVoid(reader.readBoolean());
+    } else if ((first == 't' || first == 'f') && field.takesBooleanText()) {
+      event.setText(field, Boolean.toString(reader.readBoolean()));
     } else {
       rejectValue(reader, field);
     }

@@ -36,7 +36,8 @@ final class LastRowCheck extends Reader {
     return switch (field.kind) {
       // A final quote can be the first of a doubled one.
       case STRING -> isQuoted && options.quoting() == Quoting.BACKSLASH;
-      case TYPE, BOOLEAN -> isQuoted || !cell.isBlank();
+      case TYPE -> isQuoted || !options.schema().isTypePrefix(cell);
+      case BOOLEAN -> isQuoted || !cell.isBlank();
       case TIME -> isQuoted || COMPLETE_TIME.matcher(cell).matches();
       case ID, AMOUNT, REVISION -> isQuoted;
     };

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.caravel.adrollup.model.error.ServiceException;
 import java.net.URLDecoder;
 import java.nio.file.Path;
-import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -25,8 +25,7 @@ final class PartitionColumns {
 
   /** Returns options in which the partition values of file are the defaults of their fields. */
   static ReadOptions addToOptions(Path file, ReadOptions options) {
-    Map<EventField, String> values = new EnumMap<>(EventField.class);
-    values.putAll(options.defaultValues());
+    Map<EventField, String> values = new LinkedHashMap<>(options.defaultValues());
     Path absoluteFile = file.toAbsolutePath().normalize();
     int firstStatedIndex = absoluteFile.getNameCount() - file.normalize().getNameCount();
     for (int index = 0; index < absoluteFile.getNameCount() - 1; index++) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeZone the zone of times without an offset, which are rejected if it is null
  * @param nullText a further value that stands for null
  * @param columnNames the columns of a CSV text without a header, or empty
+ * @param schema has the fields that the other options name
  */
 public record ReadOptions(
     Set<String> ignoredFields,
@@ -31,7 +32,8 @@ public record ReadOptions(
     Quoting quoting,
     LineEnding lineEnding,
     List<String> columnNames,
-    ValueConversions conversions) {
+    ValueConversions conversions,
+    InputSchema schema) {
   public static final ReadOptions DEFAULTS = fromParameters(_ -> null);
 
   /** The query parameters that {@link #fromParameters} reads. */
@@ -57,17 +59,24 @@ public record ReadOptions(
     }
   }
 
+  /** Reads the options of a request that has only built-in fields. */
+  public static ReadOptions fromParameters(Function<String, @Nullable String> parameters) {
+    return fromParameters(parameters, InputSchema.BUILT_IN);
+  }
+
   /**
    * Reads the options of an HTTP request, or throws {@code invalid_parameter}.
    *
    * @param parameters returns a query parameter's decoded value, or null if it is absent
    */
-  public static ReadOptions fromParameters(Function<String, @Nullable String> parameters) {
+  public static ReadOptions fromParameters(
+      Function<String, @Nullable String> parameters, InputSchema schema) {
     String timeZone = parameters.apply("time_zone");
     return new ReadOptions(
         Set.copyOf(splitNames(parameters.apply("ignore_fields"))),
-        parseAssignments("map", parameters, name -> name, name -> findField("map", name)),
-        parseAssignments("default", parameters, name -> findField("default", name), text -> text),
+        parseAssignments("map", parameters, name -> name, name -> findField("map", name, schema)),
+        parseAssignments(
+            "default", parameters, name -> findField("default", name, schema), text -> text),
         timeZone == null ? null : LocalTimeZone.create(timeZone, parameters.apply("zone_rules")),
         parseChoice("date_order", parameters, DateOrder.UNSPECIFIED),
         parameters.apply("null_text"),
@@ -75,7 +84,8 @@ public record ReadOptions(
         parseChoice("line_ending", parameters, LineEnding.UNSPECIFIED),
         splitNames(parameters.apply("columns")),
         ValueConversions.create(
-            splitNames(parameters.apply("map_values")), parameters.apply("time_format")));
+            splitNames(parameters.apply("map_values")), parameters.apply("time_format"), schema),
+        schema);
   }
 
   /** Returns these options with other field names and default values. */
@@ -90,12 +100,14 @@ public record ReadOptions(
         quoting,
         lineEnding,
         columnNames,
-        conversions);
+        conversions,
+        schema);
   }
 
   /** Returns the event field that the value of a parameter names. */
-  static EventField findField(String parameterName, String fieldName) {
-    return EventField.findByFieldName(fieldName)
+  public static EventField findField(String parameterName, String fieldName, InputSchema schema) {
+    return schema
+        .findField(fieldName)
         .orElseThrow(
             () ->
                 ServiceException.invalidRequest(

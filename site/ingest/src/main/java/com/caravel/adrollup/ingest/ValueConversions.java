@@ -24,7 +24,8 @@ public final class ValueConversions {
    *
    * @param mappings entries of the form {@code FIELD:INPUT=VALUE}
    */
-  public static ValueConversions create(List<String> mappings, @Nullable String timeFormat) {
+  public static ValueConversions create(
+      List<String> mappings, @Nullable String timeFormat, InputSchema schema) {
     if (mappings.isEmpty() && timeFormat == null) {
       return NONE;
     }
@@ -38,7 +39,7 @@ public final class ValueConversions {
       String previousValue =
           valueMapsByField
               .computeIfAbsent(
-                  ReadOptions.findField("map_values", mapping.substring(0, fieldEnd)),
+                  ReadOptions.findField("map_values", mapping.substring(0, fieldEnd), schema),
                   _ -> new HashMap<>())
               .put(mapping.substring(fieldEnd + 1, inputEnd), mapping.substring(inputEnd + 1));
       if (previousValue != null) {

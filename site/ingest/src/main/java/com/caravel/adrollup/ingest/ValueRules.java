@@ -101,8 +101,7 @@ final class ValueRules {
    */
   static void checkIdentifier(EventField field, char[] text, int start, int end, ValueForm form)
       throws InvalidValueException {
-    // These fields can hold versions, such as 10.0.
-    if (field == EventField.OS || field == EventField.BROWSER) {
+    if (field.holdsVersions()) {
       return;
     }
     boolean hasSeparator = false;

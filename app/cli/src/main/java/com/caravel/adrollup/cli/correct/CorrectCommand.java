@@ -1,10 +1,12 @@
 package com.caravel.adrollup.cli.correct;
 
 import com.caravel.adrollup.cli.input.InputOptions;
+import com.caravel.adrollup.cli.input.LoadInputs;
 import com.caravel.adrollup.cli.query.SelectionOptions;
 import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.event.EventIdentity;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.server.billing.WriteLimits;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -53,7 +55,7 @@ public final class CorrectCommand {
     @Option(
         names = "--type",
         paramLabel = "TYPE",
-        description = "impression, click or conversion. Default: all.")
+        description = "An event type, such as click. Default: all.")
     private @Nullable String type;
 
     ObjectNode addTo(ObjectNode selection) {
@@ -253,7 +255,7 @@ public final class CorrectCommand {
             range.isPresent() || type.type != null
                 ? type.addTo(range.createSelection(files.input.getZoneName()))
                 : null);
-    readFiles(files, list);
+    readFiles(options, files, list);
     if (list.getRetainedCount() > 0) {
       command
           .commandLine()
@@ -263,22 +265,22 @@ public final class CorrectCommand {
     try (StoredEvents stored = options.openStoredEvents();
         Corrector corrector = options.createCorrector(stored)) {
 
-      return finishFiles(corrector, list.applyVoids(stored, corrector));
+      return finishFiles(stored, corrector, list.applyVoids(stored, corrector));
     }
   }
 
   @Command(
       name = "reprice",
       description =
-          "Sets cost_micros, revenue_micros or both for the events that files name by advertiser, type, event_time and event_id.")
+          "Sets cost_micros, revenue_micros or declared amounts for the events that files name by advertiser, type, event_time and event_id.")
   int repriceFile(@Mixin CorrectionOptions options, @Mixin FileOptions files)
       throws IOException, InterruptedException {
     PriceList list = new PriceList();
-    readFiles(files, list);
+    readFiles(options, files, list);
     try (StoredEvents stored = options.openStoredEvents();
         Corrector corrector = options.createCorrector(stored)) {
 
-      return finishFiles(corrector, list.applyPrices(stored, corrector));
+      return finishFiles(stored, corrector, list.applyPrices(stored, corrector));
     }
   }
 
@@ -333,12 +335,17 @@ public final class CorrectCommand {
     return OPEN_VOIDS_PATH + "/" + openVoid.path("id").asText();
   }
 
-  private void readFiles(FileOptions files, CorrectionFiles.RowVisitor visitor) throws IOException {
-    CorrectionFiles.readRows(
-        files.input.findInputs(files.paths, null, command.commandLine().getErr()), visitor);
+  private void readFiles(
+      CorrectionOptions options, FileOptions files, CorrectionFiles.RowVisitor visitor)
+      throws IOException, InterruptedException {
+    LoadInputs inputs = files.input.findInputs(files.paths, null, command.commandLine().getErr());
+    try (StoredEvents stored = options.openStoredEvents()) {
+      inputs.setSchema(stored.fetchSchema());
+    }
+    CorrectionFiles.readRows(inputs, visitor);
   }
 
-  private int finishFiles(Corrector corrector, List<EventKey> missingEvents)
+  private int finishFiles(StoredEvents stored, Corrector corrector, List<EventKey> missingEvents)
       throws IOException, InterruptedException {
     corrector.finishCorrections(command.commandLine().getOut());
     if (missingEvents.isEmpty()) {
@@ -347,7 +354,11 @@ public final class CorrectCommand {
     PrintWriter errorOutput = command.commandLine().getErr();
     errorOutput.printf(
         "Events that are not stored, and so were not corrected: %,d%n", missingEvents.size());
-    missingEvents.stream().limit(MAX_LISTED_EVENT_COUNT).forEach(errorOutput::println);
+    Schema schema = stored.fetchSchema();
+    missingEvents.stream()
+        .limit(MAX_LISTED_EVENT_COUNT)
+        .map(key -> key.formatKey(schema))
+        .forEach(errorOutput::println);
     return CommandLine.ExitCode.SOFTWARE;
   }
 }

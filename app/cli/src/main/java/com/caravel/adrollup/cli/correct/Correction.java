@@ -9,19 +9,23 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A body that a command saves, and the stored body from which it was derived.
  *
  * @param base null if the identity was not stored
- * @param assignedFields the JSON names of fields that the command sets even if base has their
- *     values
+ * @param assignedFields the {@link EventValues} names of fields that the command sets even if base
+ *     has their values
  */
 public record Correction(@Nullable Event base, Event corrected, Set<String> assignedFields) {
   /** Returns a correction that sets every field of row, except that it does not undo a void. */
   public static Correction fromRow(@Nullable Event base, Event row) {
-    return new Correction(base, row, listFields(getValues(row).without("void")));
+    Set<String> fields =
+        listFields(getValues(row), base == null ? getValues(row) : getValues(base));
+    fields.remove("void");
+    return new Correction(base, row, fields);
   }
 
   /** Returns whether a merge of concurrent corrections could change the amounts of stored. */
@@ -94,14 +98,14 @@ public record Correction(@Nullable Event base, Event corrected, Set<String> assi
   private Event applyTo(Event original, Event current) {
     ObjectNode baseValues = getValues(original);
     ObjectNode values = getValues(corrected);
-    ObjectNode merged = Json.MAPPER.valueToTree(current);
+    ObjectNode merged = EventValues.flattenEvent(current);
     for (String field : listWrittenFields()) {
       if (!isEqual(field, merged, baseValues) && !isEqual(field, merged, values)) {
         return current;
       }
       merged.set(field, values.get(field));
     }
-    return Json.MAPPER.convertValue(merged, Event.class);
+    return EventValues.restoreEvent(merged);
   }
 
   /** Restores only the fields that neither this correction nor one of laterBodies has set. */
@@ -115,7 +119,7 @@ public record Correction(@Nullable Event base, Event corrected, Set<String> assi
         concurrentBodies.stream().filter(body -> !haveEqualValues(body, corrected)).toList();
     // A correction can skip revisions, of which the highest has superseded the others.
     int displacedRevision = otherBodies.stream().mapToInt(Event::revision).max().orElse(0);
-    ObjectNode merged = Json.MAPPER.valueToTree(current);
+    ObjectNode merged = EventValues.flattenEvent(current);
     for (Event body : otherBodies) {
       if (body.revision() == displacedRevision) {
         ObjectNode values = getValues(body);
@@ -126,7 +130,7 @@ public record Correction(@Nullable Event base, Event corrected, Set<String> assi
         }
       }
     }
-    return Json.MAPPER.convertValue(merged, Event.class);
+    return EventValues.restoreEvent(merged);
   }
 
   private Set<String> listWrittenFields() {
@@ -138,13 +142,15 @@ public record Correction(@Nullable Event base, Event corrected, Set<String> assi
 
   private static List<String> listChangedFields(ObjectNode baseValues, Event body) {
     ObjectNode values = getValues(body);
-    return listFields(values).stream()
+    return listFields(values, baseValues).stream()
         .filter(field -> !isEqual(field, values, baseValues))
         .toList();
   }
 
-  private static Set<String> listFields(ObjectNode values) {
-    return values.propertyStream().map(Map.Entry::getKey).collect(Collectors.toSet());
+  private static Set<String> listFields(ObjectNode left, ObjectNode right) {
+    return Stream.concat(left.propertyStream(), right.propertyStream())
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   private static boolean isEqual(String field, ObjectNode left, ObjectNode right) {
@@ -152,8 +158,6 @@ public record Correction(@Nullable Event base, Event corrected, Set<String> assi
   }
 
   private static ObjectNode getValues(Event event) {
-    return Json.MAPPER
-        .<ObjectNode>valueToTree(event)
-        .without(List.of("revision", "reason", "saved_at"));
+    return EventValues.flattenEvent(event).without(List.of("revision", "reason", "saved_at"));
   }
 }

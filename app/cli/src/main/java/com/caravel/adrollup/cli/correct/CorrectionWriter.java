@@ -71,7 +71,7 @@ public final class CorrectionWriter implements AutoCloseable {
               .formatted(
                   failureCount,
                   listedFailures.stream()
-                      .map(EventKey::toString)
+                      .map(key -> key.formatKey(stored.getEventJson().getSchema()))
                       .collect(Collectors.joining(System.lineSeparator()))));
     }
   }
@@ -86,7 +86,7 @@ public final class CorrectionWriter implements AutoCloseable {
   private void sendBody(UnconfirmedCorrection pending) throws IOException {
     unconfirmed.addEvent(pending);
     if (!pending.correction().isUnchanged()) {
-      sender.sendEvent(pending.getBody());
+      sender.sendEvent(stored.getEventJson().writeEvent(pending.getBody()));
     }
   }
 

@@ -11,6 +11,7 @@ final class Corrector implements AutoCloseable {
   private static final int PROGRESS_INTERVAL_EVENTS = 100_000;
 
   private final @Nullable CorrectionWriter writer;
+  private final StoredEvents stored;
   private final String defaultReason;
   private final PrintWriter errorOutput;
   private final CorrectionTotals totals = new CorrectionTotals();
@@ -25,6 +26,7 @@ final class Corrector implements AutoCloseable {
       PrintWriter errorOutput)
       throws IOException {
     writer = sender == null ? null : new CorrectionWriter(sender, stored, totals);
+    this.stored = stored;
     this.defaultReason = defaultReason;
     this.errorOutput = errorOutput;
   }
@@ -76,7 +78,7 @@ final class Corrector implements AutoCloseable {
   /** Waits until all corrections are saved, prints their effect, and throws if one has none. */
   void finishCorrections(PrintWriter output) throws IOException, InterruptedException {
     confirmCorrections();
-    totals.printTable(output);
+    totals.printTable(stored.getEventJson().getSchema(), output);
     output.printf(
         "%s: %,d%n",
         writer == null ? "Dry run. Events that would change" : "Events changed",

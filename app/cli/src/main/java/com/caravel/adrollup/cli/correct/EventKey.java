@@ -5,6 +5,7 @@ import com.caravel.adrollup.ingest.EventRecord;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.event.EventIdentity;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.schema.Schema;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +60,9 @@ record EventKey(
     return new EventIdentity(advertiser, type, eventTimeMs, eventId);
   }
 
-  @Override
-  public String toString() {
+  String formatKey(Schema schema) {
     return (advertiser == null ? "" : "advertiser=%d ".formatted(advertiser))
-        + (type == null ? "" : "type=%s ".formatted(type.getApiName()))
+        + (type == null ? "" : "type=%s ".formatted(schema.getTypeName(type)))
         + (eventTimeMs == null ? "" : "event_time=%s ".formatted(Instant.ofEpochMilli(eventTimeMs)))
         + "event_id="
         + Json.MAPPER.getNodeFactory().textNode(eventId);

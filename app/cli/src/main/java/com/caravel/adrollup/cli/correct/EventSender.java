@@ -3,7 +3,7 @@ package com.caravel.adrollup.cli.correct;
 import com.caravel.adrollup.client.EventProducer;
 import com.caravel.adrollup.client.SendResult;
 import com.caravel.adrollup.model.Json;
-import com.caravel.adrollup.model.event.Event;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ public final class EventSender implements AutoCloseable {
     this.producer = producer;
   }
 
-  public void sendEvent(Event event) throws IOException {
+  public void sendEvent(JsonNode event) throws IOException {
     checkSaved();
     var _ =
         producer

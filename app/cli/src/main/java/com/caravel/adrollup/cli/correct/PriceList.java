@@ -2,29 +2,40 @@ package com.caravel.adrollup.cli.correct;
 
 import com.caravel.adrollup.ingest.EventField;
 import com.caravel.adrollup.ingest.EventRecord;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventBuilder;
 import com.caravel.adrollup.model.event.EventIdentity;
+import com.caravel.adrollup.model.event.Measure;
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
 /** The events that the files of {@code reprice} name, with their new amounts. */
 final class PriceList implements CorrectionFiles.RowVisitor {
-  /** A null amount keeps the stored one. */
-  private record Price(@Nullable Long costMicros, @Nullable Long revenueMicros, String reason) {
+  /** An absent amount keeps the stored one. */
+  private record Price(Map<Measure, Long> amounts, String reason) {
     Set<String> listAssignedFields() {
-      Set<String> fields = new HashSet<>();
-      if (costMicros != null) {
-        fields.add("cost_micros");
-      }
-      if (revenueMicros != null) {
-        fields.add("revenue_micros");
-      }
-      return fields;
+      return amounts.keySet().stream().map(EventValues::getAmountName).collect(Collectors.toSet());
+    }
+
+    Event applyTo(Event event) {
+      EventBuilder builder =
+          event.toBuilder()
+              .setCostMicros(amounts.getOrDefault(Measure.COST_MICROS, event.costMicros()))
+              .setRevenueMicros(
+                  amounts.getOrDefault(Measure.REVENUE_MICROS, event.revenueMicros()));
+      amounts.forEach(
+          (amount, value) -> {
+            if (amount.isDeclared()) {
+              builder.setDeclaredAmount(amount, value);
+            }
+          });
+      return builder.build();
     }
   }
 
@@ -32,18 +43,22 @@ final class PriceList implements CorrectionFiles.RowVisitor {
 
   @Override
   public void visitRow(EventRecord row) {
-    Price price =
-        new Price(
-            EventKey.findLong(row, EventField.COST_MICROS),
-            EventKey.findLong(row, EventField.REVENUE_MICROS),
-            row.getString(EventField.REASON));
-    if (price.costMicros() == null && price.revenueMicros() == null) {
-      throw new IllegalArgumentException("it has neither cost_micros nor revenue_micros");
+    Map<Measure, Long> amounts = new HashMap<>();
+    amounts.compute(Measure.COST_MICROS, (_, _) -> EventKey.findLong(row, EventField.COST_MICROS));
+    amounts.compute(
+        Measure.REVENUE_MICROS, (_, _) -> EventKey.findLong(row, EventField.REVENUE_MICROS));
+    for (EventField field : row.getSchema().listDeclaredFields()) {
+      if (field.getAmount() != null && row.hasValue(field)) {
+        amounts.put(field.getAmount(), row.getLong(field));
+      }
     }
+    if (amounts.isEmpty()) {
+      throw new IllegalArgumentException(
+          "it has neither cost_micros nor revenue_micros nor a declared amount");
+    }
+    Price price = new Price(Map.copyOf(amounts), row.getString(EventField.REASON));
     Price earlier = pricesByIdentity.putIfAbsent(EventKey.of(row).toIdentity(), price);
-    if (earlier != null
-        && !earlier.equals(
-            new Price(price.costMicros(), price.revenueMicros(), earlier.reason()))) {
+    if (earlier != null && !earlier.amounts().equals(amounts)) {
       throw new IllegalArgumentException("an earlier record gives this event other amounts");
     }
   }
@@ -56,14 +71,7 @@ final class PriceList implements CorrectionFiles.RowVisitor {
         event -> {
           Price price = Objects.requireNonNull(pricesByIdentity.remove(event.getIdentity()));
           corrector.correctEvent(
-              event,
-              event.toBuilder()
-                  .setCostMicros(Objects.requireNonNullElse(price.costMicros(), event.costMicros()))
-                  .setRevenueMicros(
-                      Objects.requireNonNullElse(price.revenueMicros(), event.revenueMicros()))
-                  .build(),
-              price.listAssignedFields(),
-              price.reason());
+              event, price.applyTo(event), price.listAssignedFields(), price.reason());
         });
     return pricesByIdentity.keySet().stream().map(EventKey::of).toList();
   }

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.cli.correct;
 
+import com.caravel.adrollup.cli.connection.SchemaReader;
 import com.caravel.adrollup.cli.export.RawPages;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiException;
@@ -8,6 +9,9 @@ import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventIdentity;
+import com.caravel.adrollup.model.schema.EventJson;
+import com.caravel.adrollup.model.schema.FieldState;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.server.billing.WriteLimits;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -24,6 +28,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +57,7 @@ public final class StoredEvents implements AutoCloseable {
   }
 
   private interface ItemVisitor {
-    void visitItem(JsonNode item) throws IOException;
+    void visitItem(JsonNode item) throws IOException, InterruptedException;
   }
 
   private interface Call<T> {
@@ -63,6 +68,7 @@ public final class StoredEvents implements AutoCloseable {
   private final Duration timeout;
   private final PrintWriter errorOutput;
   private @Nullable String minWatermark;
+  private @Nullable EventJson eventJson;
 
   /** Creates a reader that fails once a single wait has lasted for timeout. */
   public StoredEvents(ConnectionConfig central, Duration timeout, PrintWriter errorOutput)
@@ -126,7 +132,7 @@ public final class StoredEvents implements AutoCloseable {
         new RawPages(
             client,
             "revisions",
-            requireWatermark(createSelection(fromMs, toMs)).put("include_void", true));
+            prepareRawRequest(createSelection(fromMs, toMs)).put("include_void", true));
     while (pages.hasNextPage() && identities.size() <= maxCount) {
       for (JsonNode history :
           callWithRetries(() -> pages.fetchNextPage(maxCount + 1)).path("revisions")) {
@@ -134,6 +140,27 @@ public final class StoredEvents implements AutoCloseable {
       }
     }
     return identities.size() <= maxCount ? identities : null;
+  }
+
+  /** Returns the schema, in which all fields are active. Only the first call sends a request. */
+  public Schema fetchSchema() throws IOException, InterruptedException {
+    return fetchEventJson().getSchema();
+  }
+
+  private EventJson fetchEventJson() throws IOException, InterruptedException {
+    if (eventJson == null) {
+      eventJson =
+          new EventJson(
+              callWithRetries(() -> SchemaReader.fetchSchema(client))
+                  .activateFields(FieldState.RETIRED)
+                  .activateFields(FieldState.STAGED));
+    }
+    return eventJson;
+  }
+
+  /** Returns the converter for the events that this object has read, with their retired fields. */
+  public EventJson getEventJson() {
+    return Objects.requireNonNullElseGet(eventJson, () -> new EventJson(Schema.BUILT_IN));
   }
 
   public WriteLimits fetchWriteLimits() throws IOException, InterruptedException {
@@ -182,6 +209,7 @@ public final class StoredEvents implements AutoCloseable {
   private void visitIdentityItems(
       String listName, Collection<EventIdentity> identities, ItemVisitor visitor)
       throws IOException, InterruptedException {
+    Schema schema = fetchSchema();
     Iterator<JsonNode> elements =
         identities.stream()
             .sorted(Comparator.comparingLong(EventIdentity::eventTimeMs))
@@ -190,7 +218,7 @@ public final class StoredEvents implements AutoCloseable {
                     Json.MAPPER
                         .createObjectNode()
                         .put("advertiser", identity.advertiser())
-                        .put("type", identity.type().getApiName())
+                        .put("type", schema.getTypeName(identity.type()))
                         .put("event_time", identity.eventTimeMs())
                         .put("event_id", identity.eventId()))
             .iterator();
@@ -247,7 +275,7 @@ public final class StoredEvents implements AutoCloseable {
 
   private void visitItems(String listName, ObjectNode selection, ItemVisitor visitor)
       throws IOException, InterruptedException {
-    RawPages pages = new RawPages(client, listName, requireWatermark(selection));
+    RawPages pages = new RawPages(client, listName, prepareRawRequest(selection));
     while (pages.hasNextPage()) {
       for (JsonNode item :
           callWithRetries(() -> pages.fetchNextPage(RawPages.PAGE_SIZE)).path(listName)) {
@@ -277,6 +305,13 @@ public final class StoredEvents implements AutoCloseable {
         .createObjectNode()
         .put("from", Instant.ofEpochMilli(fromMs).toString())
         .put("to", Instant.ofEpochMilli(toMs).toString());
+  }
+
+  /** A correction repeats the whole body, and so needs the values of retired fields. */
+  private ObjectNode prepareRawRequest(ObjectNode selection)
+      throws IOException, InterruptedException {
+    ObjectNode request = requireWatermark(selection);
+    return fetchSchema().isEmpty() ? request : request.put("include_retired", true);
   }
 
   private ObjectNode requireWatermark(ObjectNode selection)
@@ -335,10 +370,19 @@ public final class StoredEvents implements AutoCloseable {
     return list;
   }
 
-  private static Event parseEvent(JsonNode json) throws IOException {
+  private Event parseEvent(JsonNode json) throws IOException, InterruptedException {
     ObjectNode body =
         ((ObjectNode) json)
             .put("event_time", Instant.parse(json.path("event_time").asText()).toEpochMilli());
-    return Json.MAPPER.treeToValue(body.without("saved_at"), Event.class);
+    Event event = fetchEventJson().readEvent(body.without("saved_at"));
+    if (event == null) {
+      // The schema has grown during this command.
+      eventJson = null;
+      event = fetchEventJson().readEvent(body);
+    }
+    if (event == null) {
+      throw new IOException("A stored event has a field that the schema lacks: " + body);
+    }
+    return event;
   }
 }

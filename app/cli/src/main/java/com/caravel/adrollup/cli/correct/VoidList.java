@@ -3,6 +3,7 @@ package com.caravel.adrollup.cli.correct;
 import com.caravel.adrollup.ingest.EventField;
 import com.caravel.adrollup.ingest.EventRecord;
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.schema.Schema;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ final class VoidList implements CorrectionFiles.RowVisitor {
   private final List<Row> fileRows = new ArrayList<>();
   private final Map<EventKey, String> reasonsByKey = new LinkedHashMap<>();
   private final Set<EventKey> retainedKeys = new HashSet<>();
+  private Schema schema = Schema.BUILT_IN;
   private boolean fileHasVoidField;
   private boolean hasVoidField;
   private boolean hasVoidValue;
@@ -43,6 +45,7 @@ final class VoidList implements CorrectionFiles.RowVisitor {
 
   @Override
   public void visitRow(EventRecord row) {
+    schema = row.getSchema().getSchema();
     EventKey key = EventKey.of(row);
     fileHasVoidField |= row.hasField(EventField.VOID);
     hasVoidValue |= row.hasValue(EventField.VOID);
@@ -63,7 +66,8 @@ final class VoidList implements CorrectionFiles.RowVisitor {
         retainedKeys.add(row.key());
       }
       if (reasonsByKey.containsKey(row.key()) && retainedKeys.contains(row.key())) {
-        throw new IllegalArgumentException("void is both true and false for " + row.key());
+        throw new IllegalArgumentException(
+            "void is both true and false for " + row.key().formatKey(schema));
       }
     }
     if (!fileHasVoidField && !fileRows.isEmpty()) {
@@ -122,7 +126,7 @@ final class VoidList implements CorrectionFiles.RowVisitor {
               if (advertiser != event.advertiser()) {
                 throw new IllegalArgumentException(
                     "Nothing was changed, because the advertisers %d and %d both have %s; pass --advertiser"
-                        .formatted(advertiser, event.advertiser(), key));
+                        .formatted(advertiser, event.advertiser(), key.formatKey(schema)));
               }
             }
             if (!keys.isEmpty()) {

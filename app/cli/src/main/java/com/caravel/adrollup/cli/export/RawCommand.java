@@ -46,11 +46,14 @@ public final class RawCommand implements Callable<Integer> {
   @Option(names = "--event-id", paramLabel = "ID", description = "Only events with this id.")
   private @Nullable String eventId;
 
-  @Option(names = "--type", paramLabel = "TYPE", description = "impression, click or conversion.")
+  @Option(names = "--type", paramLabel = "TYPE", description = "An event type, such as click.")
   private @Nullable String type;
 
   @Option(names = "--include-void", description = "Also list voided events.")
   private boolean includeVoid;
+
+  @Option(names = "--include-retired", description = "Also show the values of retired fields.")
+  private boolean includeRetired;
 
   @Option(names = "--limit", paramLabel = "N", description = "Maximum number of items.")
   private @Nullable Integer limit;
@@ -91,6 +94,9 @@ public final class RawCommand implements Callable<Integer> {
     }
     if (limit != null) {
       request.put("limit", limit);
+    }
+    if (includeRetired) {
+      request.put("include_retired", true);
     }
     if (includeVoid) {
       request.put("include_void", true);

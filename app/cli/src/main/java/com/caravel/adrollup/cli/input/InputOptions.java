@@ -79,11 +79,16 @@ public final class InputOptions {
    */
   public LoadInputs findInputs(
       List<Path> paths, @Nullable Path rejectedFile, PrintWriter errorOutput) throws IOException {
-    ReadOptions options = valueOptions.createReadOptions(quoting, lineEnding, columnNames);
+
     return LoadInputs.findInputs(
         paths,
         rejectedFile,
-        new EventFiles(format, charset, options, areFilesComplete),
+        schema ->
+            new EventFiles(
+                format,
+                charset,
+                valueOptions.createReadOptions(schema, quoting, lineEnding, columnNames),
+                areFilesComplete),
         errorOutput);
   }
 

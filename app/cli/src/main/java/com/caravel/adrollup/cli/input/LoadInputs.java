@@ -5,7 +5,7 @@ import com.caravel.adrollup.ingest.EventField;
 import com.caravel.adrollup.ingest.EventFiles;
 import com.caravel.adrollup.ingest.EventRecord;
 import com.caravel.adrollup.ingest.EventSink;
-import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.schema.Schema;
 import java.io.FileInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -17,12 +17,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,29 +30,28 @@ import org.jspecify.annotations.Nullable;
 public final class LoadInputs {
   static final Path STANDARD_INPUT = Path.of("-");
 
-  private static final List<AdEvent.Type> TYPES_BY_CODE =
-      IntStream.range(0, EventType.BUILT_IN_COUNT)
-          .mapToObj(
-              code ->
-                  AdEvent.Type.valueOf(
-                      EventType.fromCode(code).getApiName().toUpperCase(Locale.ROOT)))
-          .toList();
-
   private final Map<Path, Long> sizesByFile;
-  private final EventFiles reader;
+  private final Function<Schema, EventFiles> readerFactory;
   private final PrintWriter errorOutput;
   private final AtomicLong readByteCount = new AtomicLong();
   private long openedByteCount;
+  private @Nullable EventFiles reader;
 
-  private LoadInputs(Map<Path, Long> sizesByFile, EventFiles reader, PrintWriter errorOutput) {
+  private LoadInputs(
+      Map<Path, Long> sizesByFile,
+      Function<Schema, EventFiles> readerFactory,
+      PrintWriter errorOutput) {
     this.errorOutput = errorOutput;
-    this.reader = reader;
+    this.readerFactory = readerFactory;
     this.sizesByFile = sizesByFile;
   }
 
   /** Expands directories, and fails before anything is sent if a path does not exist. */
   static LoadInputs findInputs(
-      List<Path> paths, @Nullable Path rejectedFile, EventFiles reader, PrintWriter errorOutput)
+      List<Path> paths,
+      @Nullable Path rejectedFile,
+      Function<Schema, EventFiles> readerFactory,
+      PrintWriter errorOutput)
       throws IOException {
     Map<Path, Long> sizesByFile = new LinkedHashMap<>();
     for (Path path : paths.isEmpty() ? List.of(STANDARD_INPUT) : paths) {
@@ -76,45 +75,66 @@ public final class LoadInputs {
     }
     TableFormats.checkOutsideTables(
         sizesByFile.keySet().stream().filter(file -> !file.equals(STANDARD_INPUT)).toList());
-    return new LoadInputs(sizesByFile, reader, errorOutput);
+    return new LoadInputs(sizesByFile, readerFactory, errorOutput);
   }
 
   public Set<Path> getFiles() {
     return sizesByFile.keySet();
   }
 
+  /** Sets the fields that the files may have, which otherwise are the built-in ones. */
+  public void setSchema(Schema schema) {
+    reader = readerFactory.apply(schema);
+  }
+
   /** Passes each record of file, one of {@link #getFiles}, to sink. */
   public void readFile(Path file, EventSink sink) throws IOException {
-    reader.readEvents(
-        openFile(file),
-        file.equals(STANDARD_INPUT) ? null : file,
-        sink,
-        warning -> errorOutput.println(file + ": warning: " + warning));
+    Objects.requireNonNullElseGet(reader, () -> readerFactory.apply(Schema.BUILT_IN))
+        .readEvents(
+            openFile(file),
+            file.equals(STANDARD_INPUT) ? null : file,
+            sink,
+            warning -> errorOutput.println(file + ": warning: " + warning));
   }
 
   /** Returns a copy of event that stays valid after {@link EventSink#acceptEvent}. */
   public static AdEvent convertEvent(EventRecord event) {
-    return new AdEvent(
-            event.getString(EventField.EVENT_ID),
-            event.getLong(EventField.EVENT_TIME),
-            TYPES_BY_CODE.get((int) event.getLong(EventField.TYPE)),
-            event.getLong(EventField.ADVERTISER))
-        .setCampaign(event.getLong(EventField.CAMPAIGN))
-        .setAdGroup(event.getLong(EventField.AD_GROUP))
-        .setCreative(event.getLong(EventField.CREATIVE))
-        .setPublisher(event.getString(EventField.PUBLISHER))
-        .setPlacement(event.getString(EventField.PLACEMENT))
-        .setCountry(event.getString(EventField.COUNTRY))
-        .setRegion(event.getString(EventField.REGION))
-        .setDevice(event.getString(EventField.DEVICE))
-        .setOs(event.getString(EventField.OS))
-        .setBrowser(event.getString(EventField.BROWSER))
-        .setAdFormat(event.getString(EventField.AD_FORMAT))
-        .setCostMicros(event.getLong(EventField.COST_MICROS))
-        .setRevenueMicros(event.getLong(EventField.REVENUE_MICROS))
-        .setRevision((int) event.getLong(EventField.REVISION))
-        .setVoid(event.getLong(EventField.VOID) != 0)
-        .setReason(event.getString(EventField.REASON));
+    AdEvent copy =
+        new AdEvent(
+                event.getString(EventField.EVENT_ID),
+                event.getLong(EventField.EVENT_TIME),
+                event.getSchema().getTypeName((int) event.getLong(EventField.TYPE)),
+                event.getLong(EventField.ADVERTISER))
+            .setCampaign(event.getLong(EventField.CAMPAIGN))
+            .setAdGroup(event.getLong(EventField.AD_GROUP))
+            .setCreative(event.getLong(EventField.CREATIVE))
+            .setPublisher(event.getString(EventField.PUBLISHER))
+            .setPlacement(event.getString(EventField.PLACEMENT))
+            .setCountry(event.getString(EventField.COUNTRY))
+            .setRegion(event.getString(EventField.REGION))
+            .setDevice(event.getString(EventField.DEVICE))
+            .setOs(event.getString(EventField.OS))
+            .setBrowser(event.getString(EventField.BROWSER))
+            .setAdFormat(event.getString(EventField.AD_FORMAT))
+            .setCostMicros(event.getLong(EventField.COST_MICROS))
+            .setRevenueMicros(event.getLong(EventField.REVENUE_MICROS))
+            .setRevision((int) event.getLong(EventField.REVISION))
+            .setVoid(event.getLong(EventField.VOID) != 0)
+            .setReason(event.getString(EventField.REASON));
+    for (EventField field : event.getSchema().listDeclaredFields()) {
+      // A string's numeric form is its length.
+      if (event.getLong(field) == 0) {
+        continue;
+      }
+      if (field.isString()) {
+        copy.setDimension(field.getFieldName(), event.getString(field));
+      } else if (field.getAmount() == null) {
+        copy.setDimension(field.getFieldName(), event.getLong(field));
+      } else {
+        copy.setAmount(field.getFieldName(), event.getLong(field));
+      }
+    }
+    return copy;
   }
 
   /** Opens the next file. All earlier ones then count as completely read. */

@@ -2,15 +2,18 @@ package com.caravel.adrollup.cli.input;
 
 import com.caravel.adrollup.ingest.DateOrder;
 import com.caravel.adrollup.ingest.EventField;
+import com.caravel.adrollup.ingest.InputSchema;
 import com.caravel.adrollup.ingest.LineEnding;
 import com.caravel.adrollup.ingest.LocalTimeZone;
 import com.caravel.adrollup.ingest.Quoting;
 import com.caravel.adrollup.ingest.ReadOptions;
 import com.caravel.adrollup.ingest.ValueConversions;
+import com.caravel.adrollup.model.schema.Schema;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,13 +25,13 @@ public final class ValueOptions {
       names = "--map",
       paramLabel = "COLUMN=FIELD",
       description = "Read an input column as an event field, such as ts=event_time.")
-  private Map<String, EventField> fieldsByColumn = new LinkedHashMap<>();
+  private Map<String, String> fieldsByColumn = new LinkedHashMap<>();
 
   @Option(
       names = "--default",
       paramLabel = "FIELD=VALUE",
       description = "A value for records that lack the field, such as type=click.")
-  private Map<EventField, String> defaultValues = new LinkedHashMap<>();
+  private Map<String, String> defaultValues = new LinkedHashMap<>();
 
   @Option(
       names = "--ignore-fields",
@@ -77,22 +80,33 @@ public final class ValueOptions {
   private List<String> valueMappings = new ArrayList<>();
 
   /** Returns the options for JSON. */
-  public ReadOptions createReadOptions() {
-    return createReadOptions(Quoting.UNSPECIFIED, LineEnding.UNSPECIFIED, List.of());
+  public ReadOptions createReadOptions(Schema schema) {
+    return createReadOptions(schema, Quoting.UNSPECIFIED, LineEnding.UNSPECIFIED, List.of());
   }
 
-  ReadOptions createReadOptions(Quoting quoting, LineEnding lineEnding, List<String> columnNames) {
+  ReadOptions createReadOptions(
+      Schema schema, Quoting quoting, LineEnding lineEnding, List<String> columnNames) {
+    InputSchema fields = InputSchema.createUnrestricted(schema);
+    Map<String, EventField> sources = new LinkedHashMap<>();
+    fieldsByColumn.forEach((column, name) -> sources.put(column, findField("--map", name, fields)));
+    Map<EventField, String> defaults = new LinkedHashMap<>();
+    defaultValues.forEach((name, text) -> defaults.put(findField("--default", name, fields), text));
     return new ReadOptions(
         ignoredFields,
-        fieldsByColumn,
-        defaultValues,
+        sources,
+        defaults,
         timeZone == null ? null : LocalTimeZone.create(timeZone, zoneRulesVersion),
         dateOrder,
         nullText,
         quoting,
         lineEnding,
         columnNames,
-        ValueConversions.create(valueMappings, timeFormat));
+        ValueConversions.create(valueMappings, timeFormat, fields),
+        fields);
+  }
+
+  private static EventField findField(String optionName, String fieldName, InputSchema fields) {
+    return ReadOptions.findField(optionName, fieldName.toLowerCase(Locale.ROOT), fields);
   }
 
   String getZoneName() {

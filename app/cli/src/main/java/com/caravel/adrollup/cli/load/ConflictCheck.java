@@ -94,7 +94,9 @@ final class ConflictCheck {
           && !LoadComparison.haveEqualValues(winner, row.event())
           && ++lostCount <= MAX_PRINTED_ROW_COUNT) {
         errorOutput.println(
-            row.location() + ": " + LoadComparison.describeDifference(winner, row.event()));
+            row.location()
+                + ": "
+                + LoadComparison.describeDifference(winner, row.event(), stored.getEventJson()));
       }
     }
     pendingRows.clear();

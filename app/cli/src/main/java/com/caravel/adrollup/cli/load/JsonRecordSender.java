@@ -2,6 +2,7 @@ package com.caravel.adrollup.cli.load;
 
 import com.caravel.adrollup.cli.input.InputOptions;
 import com.caravel.adrollup.cli.input.LoadInputs;
+import com.caravel.adrollup.cli.input.ValueOptions;
 import com.caravel.adrollup.client.AdEvent;
 import com.caravel.adrollup.client.EventProducer;
 import com.caravel.adrollup.client.SendResult;
@@ -13,10 +14,13 @@ import com.caravel.adrollup.ingest.InputFormat;
 import com.caravel.adrollup.ingest.LineError;
 import com.caravel.adrollup.ingest.ReadOptions;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.schema.Schema;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -24,22 +28,34 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses JSON records in this process, so that the site receives columnar batches. */
 final class JsonRecordSender {
-  private final ReadOptions options;
+  /** A declaration takes longer to reach a topic, because it needs two versions of the topology. */
+  private static final long SCHEMA_MAX_AGE_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final ValueOptions valueOptions;
+  private final Supplier<Schema> schemaReader;
 
   /** Whether the site, which knows only the ignored fields, would read a record in the same way. */
   private final boolean isStandardReading;
 
   private final LongAdder rejectedCount = new LongAdder();
 
-  JsonRecordSender(ReadOptions options) {
-    this.options = options;
+  private ReadOptions options;
+  private long schemaTimeNanos;
+
+  /** Creates a sender that starts with schema, and calls schemaReader for a newer one. */
+  JsonRecordSender(ValueOptions valueOptions, Schema schema, Supplier<Schema> schemaReader) {
+    this.valueOptions = valueOptions;
+    this.schemaReader = schemaReader;
+    options = valueOptions.createReadOptions(schema);
+    schemaTimeNanos = System.nanoTime() - SCHEMA_MAX_AGE_NANOS;
     isStandardReading =
         options.equals(
             ReadOptions.fromParameters(
                 name ->
                     name.equals("ignore_fields") && !options.ignoredFields().isEmpty()
                         ? String.join(",", options.ignoredFields())
-                        : null));
+                        : null,
+                options.schema()));
   }
 
   /**
@@ -48,6 +64,13 @@ final class JsonRecordSender {
    */
   CompletableFuture<SendResult> sendRecord(EventProducer producer, byte[] json) {
     ParsedRecord record = parseRecord(json);
+    if (!isStandardReading
+        && record.hasUnknownName()
+        && System.nanoTime() - schemaTimeNanos >= SCHEMA_MAX_AGE_NANOS) {
+      schemaTimeNanos = System.nanoTime();
+      options = valueOptions.createReadOptions(schemaReader.get());
+      record = parseRecord(json);
+    }
     AdEvent event = record.getEvent();
     if (event != null) {
       return producer.send(event);
@@ -57,6 +80,10 @@ final class JsonRecordSender {
     }
     rejectedCount.increment();
     return CompletableFuture.completedFuture(record.getRejection());
+  }
+
+  Set<String> getIgnoredFields() {
+    return options.ignoredFields();
   }
 
   /** Returns the number of records that were rejected without reaching the producer. */
@@ -92,6 +119,10 @@ final class JsonRecordSender {
     /** Returns the event, or null unless the record is exactly one valid event. */
     @Nullable AdEvent getEvent() {
       return itemCount == 1 ? event : null;
+    }
+
+    boolean hasUnknownName() {
+      return error != null && error.hasUnknownName();
     }
 
     SendResult getRejection() {

@@ -1,17 +1,22 @@
 package com.caravel.adrollup.cli.load;
 
 import com.caravel.adrollup.cli.connection.ConnectionOptions;
+import com.caravel.adrollup.cli.connection.SchemaReader;
 import com.caravel.adrollup.cli.input.ValueOptions;
+import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.client.ProducerStats;
-import com.caravel.adrollup.ingest.ReadOptions;
 import com.caravel.adrollup.kafka.KafkaSource;
 import com.caravel.adrollup.kafka.KafkaSourceConfig;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.server.auth.Scope;
 import java.io.IOException;
 import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +26,7 @@ import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,6 +43,9 @@ import picocli.CommandLine.Spec;
     })
 public final class KafkaSourceCommand implements Callable<Integer> {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 20;
+
+  /** Below the default of Kafka's max.poll.interval.ms. */
+  private static final Duration SCHEMA_TIMEOUT = Duration.ofMinutes(2);
 
   @Spec private CommandSpec spec;
   @Mixin private ConnectionOptions connection;
@@ -94,17 +103,17 @@ public final class KafkaSourceCommand implements Callable<Integer> {
       System.getProperties()
           .putIfAbsent("org.apache.kafka.sasl.oauthbearer.allowed.urls", tokenUrl.strip());
     }
-    ReadOptions options = valueOptions.createReadOptions();
-    JsonRecordSender sender = new JsonRecordSender(options);
+    ConnectionConfig site = connection.createConfig(NodeRole.SITE, Scope.INGEST);
+    JsonRecordSender sender = createSender(site);
     KafkaSource source =
         new KafkaSource(
             new KafkaSourceConfig(
                 clientProperties,
                 topics,
                 deadLetterTopic,
-                List.copyOf(options.ignoredFields()),
+                List.copyOf(sender.getIgnoredFields()),
                 acceptGapsUntil),
-            connection.createConfig(NodeRole.SITE, Scope.INGEST),
+            site,
             sender::sendRecord);
     CompletableFuture<Boolean> termination = new CompletableFuture<>();
     Runtime.getRuntime()
@@ -122,6 +131,30 @@ public final class KafkaSourceCommand implements Callable<Integer> {
       termination.complete(true);
     }
     return 0;
+  }
+
+  /** Reads the schema at the start only if an option names a field that is not built in. */
+  private JsonRecordSender createSender(ConnectionConfig site) {
+    Supplier<Schema> schemaReader = () -> fetchSchema(site);
+    try {
+      return new JsonRecordSender(valueOptions, Schema.BUILT_IN, schemaReader);
+    } catch (ServiceException e) {
+      if (!e.getDetail().contains("expected an event field")) {
+        throw e;
+      }
+      return new JsonRecordSender(valueOptions, schemaReader.get(), schemaReader);
+    }
+  }
+
+  private static Schema fetchSchema(ConnectionConfig site) {
+    try {
+      return SchemaReader.fetchSchema(site, SCHEMA_TIMEOUT);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new UncheckedIOException(new IOException("The command was interrupted", e));
+    }
   }
 
   private Map<String, String> readClientProperties() throws IOException {

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.cli.load;
 
 import com.caravel.adrollup.cli.connection.ConnectionOptions;
+import com.caravel.adrollup.cli.connection.SchemaReader;
 import com.caravel.adrollup.cli.correct.Correction;
 import com.caravel.adrollup.cli.correct.CorrectionTotals;
 import com.caravel.adrollup.cli.correct.CorrectionWriter;
@@ -111,6 +112,7 @@ public final class LoadCommand implements Callable<Integer> {
         site.hasSiteUrls()
             ? site.createConfig(connection)
             : connection.createConfig(NodeRole.SITE, Scope.BACKFILL);
+    inputs.setSchema(SchemaReader.fetchSchema(config, timeout));
     try (RejectionLog rejections = new RejectionLog(rejectedFile, errorOutput);
         EventProducer producer = createProducer(config)) {
       FileLoader loader = new FileLoader(inputs, producer, rejections, errorOutput);
@@ -159,6 +161,7 @@ public final class LoadCommand implements Callable<Integer> {
                     new CorrectionTotals());
         RejectionLog rejections = new RejectionLog(rejectedFile, errorOutput);
         EventSpool<Correction> changes = new EventSpool<>(Correction.class)) {
+      inputs.setSchema(stored.fetchSchema());
       LoadComparison comparison =
           new LoadComparison(
               stored, reason.getReason(), isDryRun ? _ -> {} : changes::addEvent, errorOutput);

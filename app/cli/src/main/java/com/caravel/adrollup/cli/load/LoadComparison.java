@@ -12,6 +12,7 @@ import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventIdentity;
 import com.caravel.adrollup.model.event.IdentityHash;
+import com.caravel.adrollup.model.schema.EventJson;
 import com.caravel.adrollup.server.billing.WriteLimits;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -103,7 +104,7 @@ final class LoadComparison {
   }
 
   void printResult(PrintWriter output, long rejectedCount) {
-    totals.printTable(output);
+    totals.printTable(stored.getEventJson().getSchema(), output);
     output.printf(
         Locale.ROOT,
         "%,d new, %,d equal, %,d differing, %,d rejected%n",
@@ -174,7 +175,8 @@ final class LoadComparison {
     Event event = row.event();
     if (++differingCount <= MAX_PRINTED_ROW_COUNT) {
       errorOutput.printf(
-          "%s:%d: %s%n", row.file(), row.line(), describeDifference(storedEvent, event));
+          "%s:%d: %s%n",
+          row.file(), row.line(), describeDifference(storedEvent, event, stored.getEventJson()));
     }
     if (storedEvent.isVoid()) {
       voidCount++;
@@ -193,10 +195,9 @@ final class LoadComparison {
                 .build()));
   }
 
-  static String describeDifference(Event storedEvent, Event rowEvent) {
-    JsonNode storedFields = Json.MAPPER.valueToTree(removeHistory(storedEvent));
-    return Json.MAPPER
-        .valueToTree(removeHistory(rowEvent))
+  static String describeDifference(Event storedEvent, Event rowEvent, EventJson json) {
+    JsonNode storedFields = json.writeEvent(removeHistory(storedEvent));
+    return json.writeEvent(removeHistory(rowEvent))
         .propertyStream()
         .filter(field -> !field.getValue().equals(storedFields.get(field.getKey())))
         .map(

@@ -4,9 +4,10 @@ import com.caravel.adrollup.ingest.EventRecord;
 import com.caravel.adrollup.ingest.EventRules;
 import com.caravel.adrollup.ingest.EventSink;
 import com.caravel.adrollup.ingest.LineError;
-import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.batch.EventBatchBuilder;
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.schema.EventJson;
+import com.caravel.adrollup.model.schema.FieldState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.BiConsumer;
@@ -42,7 +43,12 @@ final class RowSink implements EventSink {
     Event event = builder.build().getEvent(0);
     LineError error = rules.findError(line, event);
     if (error != null) {
-      rejectRecord(error, () -> Json.MAPPER.valueToTree(event).toString());
+      rejectRecord(
+          error,
+          () ->
+              new EventJson(row.getSchema().getSchema().activateFields(FieldState.RETIRED))
+                  .writeEvent(event)
+                  .toString());
       return;
     }
     try {

@@ -20,7 +20,7 @@ public final class ChangeOptions {
       names = "--timeout",
       paramLabel = "DURATION",
       description =
-          "Stop waiting after this time; the same command continues the change. Default: no limit.")
+          "Stop waiting after this time; the same command continues the change. Default: no limit, or 20s for a schema.")
   private @Nullable Duration timeout;
 
   @Option(names = "--certificates", paramLabel = "DIR", description = CERTIFICATES_DESCRIPTION)
@@ -33,8 +33,16 @@ public final class ChangeOptions {
   private boolean skipVote;
 
   public ChangeExecutor createExecutor() throws IOException {
+    return createExecutor(null);
+  }
+
+  /** Returns an executor that has defaultTimeout unless the command line states one. */
+  public ChangeExecutor createExecutor(@Nullable Duration defaultTimeout) throws IOException {
     ClusterDirectory directory = directoryOption.getDirectory();
     return new ChangeExecutor(
-        directory, Provisioner.create(directory, certificateDirectory), timeout, skipVote);
+        directory,
+        Provisioner.create(directory, certificateDirectory),
+        timeout == null ? defaultTimeout : timeout,
+        skipVote);
   }
 }

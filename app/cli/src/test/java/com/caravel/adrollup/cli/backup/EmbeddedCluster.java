@@ -36,15 +36,15 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A cluster of one shard whose nodes run in this process. */
-final class EmbeddedCluster implements AutoCloseable {
-  final ClusterDirectory directory;
+public final class EmbeddedCluster implements AutoCloseable {
+  public final ClusterDirectory directory;
   final List<Node> nodes = new ArrayList<>();
   private final PortAllocator ports = new PortAllocator(List.of());
   private final List<Throwable> haltCauses = new CopyOnWriteArrayList<>();
   private final List<NodeSpec> haltingNodes = new CopyOnWriteArrayList<>();
 
   /** Returns once all nodes are ready. */
-  EmbeddedCluster(Path root, List<String> sites, Settings settings) throws Exception {
+  public EmbeddedCluster(Path root, List<String> sites, Settings settings) throws Exception {
     directory = new ClusterDirectory(root);
     Topology topology =
         new ClusterInitializer(directory)
@@ -113,7 +113,7 @@ final class EmbeddedCluster implements AutoCloseable {
             }));
   }
 
-  void startNodes(List<NodeSpec> specs) throws Exception {
+  public void startNodes(List<NodeSpec> specs) throws Exception {
     for (NodeSpec node : specs) {
       startNode(node);
     }
@@ -135,7 +135,7 @@ final class EmbeddedCluster implements AutoCloseable {
     return getNode(nodeName).getContext();
   }
 
-  void stopNodes(List<NodeSpec> specs) {
+  public void stopNodes(List<NodeSpec> specs) {
     for (NodeSpec spec : specs) {
       Node node = getNode(spec.name());
       node.close();

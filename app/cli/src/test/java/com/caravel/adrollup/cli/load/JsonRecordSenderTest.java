@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.cli.input.ValueOptions;
 import com.caravel.adrollup.client.AdEvent;
+import com.caravel.adrollup.model.schema.Schema;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
@@ -64,6 +65,6 @@ class JsonRecordSenderTest {
   private static JsonRecordSender createSender(String... arguments) {
     ValueOptions options = new ValueOptions();
     new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments);
-    return new JsonRecordSender(options.createReadOptions());
+    return new JsonRecordSender(options, Schema.BUILT_IN, () -> Schema.BUILT_IN);
   }
 }

@@ -8,6 +8,7 @@ import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.schema.EventJson;
 import com.caravel.adrollup.model.time.Zone;
 import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.reconcile.OpenVoids;
@@ -65,6 +66,7 @@ record CorrectionRoutes(RepeatFinder repeats, OpenVoids openVoids, AdvertiserCat
                 query.options().requirement(),
                 Map.of()));
     JsonNode events = Json.MAPPER.valueToTree(found.copies());
+    new EventJson(openVoids.getSchema()).nameFields(events);
     RawRoutes.formatEventFields(events, false);
     exchange.sendJson(200, Map.of("events", events, "truncated", found.truncated()));
   }

@@ -11,6 +11,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.PositionCodec;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.query.RequestContext;
 import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.settings.RetentionSettings;
@@ -146,7 +147,9 @@ final class OpenVoidApplier implements AutoCloseable {
             .deepCopy()
             .put("min_watermark", PositionCodec.encodePosition(position));
     // A report can use cubes, and so spares most passes the scan of raw rows.
-    Report report = Futures.await(queries.executeOnShards(OpenVoids.createCountQuery(request)));
+    Report report =
+        Futures.await(
+            queries.executeOnShards(OpenVoids.createCountQuery(request, openVoids.getSchema())));
     if (!openVoid.countEvents(report).isEmpty()) {
       voidEvents(openVoid, request, siteNodes);
       return;
@@ -171,7 +174,8 @@ final class OpenVoidApplier implements AutoCloseable {
           Futures.await(
               rawEvents.listEvents(
                   RawRequest.parse(
-                      RequestValue.parseTrustedBody(ByteBuffer.wrap(Json.toBytes(request))))));
+                      RequestValue.parseTrustedBody(ByteBuffer.wrap(Json.toBytes(request))),
+                      RequestContext.NONE.withSchema(openVoids.getSchema()))));
       // The void may have been cancelled during the scan.
       if (page.items().isEmpty() || !openVoids.listVoids().contains(openVoid)) {
         return;

@@ -6,6 +6,7 @@ import com.caravel.adrollup.ingest.IngestParser;
 import com.caravel.adrollup.ingest.IngestRequest;
 import com.caravel.adrollup.ingest.IngestResult;
 import com.caravel.adrollup.ingest.InputFormat;
+import com.caravel.adrollup.ingest.InputSchema;
 import com.caravel.adrollup.ingest.LineError;
 import com.caravel.adrollup.ingest.LocalTimeZone;
 import com.caravel.adrollup.ingest.ReadOptions;
@@ -148,6 +149,14 @@ final class EventsHandler implements AsyncRouteHandler {
   private void approveResult(
       Exchange exchange, IngestResult result, ClockReading time, Settings initialSettings) {
     ClockCheck.checkClock(environment.nodeName(), time, result.rejectedCountsByCode().keySet());
+    // Only a node that has lost its peers can have missed a declaration, and a rejection is final.
+    if (time.agreement() == ClockReading.Agreement.UNCONFIRMED && result.hasUnknownNames()) {
+      throw ServiceException.unavailable(
+          "schema_outdated",
+          "An event has a field or a type that node=%s does not know, and no peer confirms its schema; send the request to another node"
+              .formatted(environment.nodeName()),
+          RETRY_AFTER_MS);
+    }
     if (exchange.getPrincipal().hasScope(Scope.BACKFILL)) {
       exchange.addAuditDetail("backfill_events", result.acceptedCount());
       if (!result.reasons().isEmpty()) {
@@ -223,7 +232,9 @@ final class EventsHandler implements AsyncRouteHandler {
     return IngestRequest.fromHeaders(
         exchange.getHeader("content-type"),
         exchange.getHeader("content-encoding"),
-        ReadOptions.fromParameters(name -> getParameter(exchange, name, isBackfill)),
+        ReadOptions.fromParameters(
+            name -> getParameter(exchange, name, isBackfill),
+            InputSchema.of(environment.topology().schema())),
         EventRules.create(settings, isBackfill, environment.clock().getWallTimeMs()),
         settings);
   }

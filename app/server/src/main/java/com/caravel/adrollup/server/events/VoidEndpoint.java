@@ -4,11 +4,15 @@ import com.caravel.adrollup.ingest.EventRules;
 import com.caravel.adrollup.ingest.IngestParser;
 import com.caravel.adrollup.ingest.IngestRequest;
 import com.caravel.adrollup.ingest.IngestResult;
+import com.caravel.adrollup.ingest.InputSchema;
 import com.caravel.adrollup.ingest.ReadOptions;
 import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.schema.EventJson;
+import com.caravel.adrollup.model.schema.FieldState;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Endpoint;
@@ -67,13 +71,15 @@ public final class VoidEndpoint {
   /** Applies the rules of a request with the backfill scope. */
   private IngestResult parseEvents(List<Event> events) throws IOException {
     Settings settings = environment.settings();
+    Schema schema = environment.topology().schema();
+    EventJson json = new EventJson(schema.activateFields(FieldState.RETIRED));
     IngestResult result =
         IngestParser.parse(
-            new ByteArrayInputStream(Json.toBytes(events)),
+            new ByteArrayInputStream(Json.toBytes(events.stream().map(json::writeEvent).toList())),
             IngestRequest.fromHeaders(
                 "application/json",
                 null,
-                ReadOptions.DEFAULTS,
+                ReadOptions.fromParameters(_ -> null, InputSchema.of(schema)),
                 EventRules.create(settings, true, environment.clock().getWallTimeMs()),
                 settings));
     if (result.rejectedCount() > 0) {

@@ -5,6 +5,7 @@ import com.caravel.adrollup.export.format.ParquetEventWriter;
 import com.caravel.adrollup.export.raw.RawEventService;
 import com.caravel.adrollup.export.raw.RawExport;
 import com.caravel.adrollup.export.raw.RawRequest;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.query.output.ReportHeaders;
 import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.server.query.QueryRoutes;
@@ -58,7 +59,7 @@ final class RawExportRoute implements AutoCloseable {
           exchange,
           THREAD_COUNT * ParquetEventWriter.ROW_GROUP_HEAP_BYTES,
           ExportFormat.PARQUET.getContentType(),
-          output -> writeEvents(exchange, export, output));
+          output -> writeEvents(exchange, request.query().schema(), export, output));
     }
   }
 
@@ -71,9 +72,9 @@ final class RawExportRoute implements AutoCloseable {
     encoder.shutdown();
   }
 
-  private void writeEvents(Exchange exchange, RawExport export, OutputStream output)
+  private void writeEvents(Exchange exchange, Schema schema, RawExport export, OutputStream output)
       throws IOException, InterruptedException {
-    ParquetEventWriter writer = new ParquetEventWriter(output, encoder, THREAD_COUNT);
+    ParquetEventWriter writer = new ParquetEventWriter(schema, output, encoder, THREAD_COUNT);
     long paddingTimeNanos = System.nanoTime();
     for (List<ByteBuffer> chunk = exchange.awaitResult(export.readChunk());
         !chunk.isEmpty();

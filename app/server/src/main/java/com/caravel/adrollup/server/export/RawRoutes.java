@@ -4,6 +4,8 @@ import com.caravel.adrollup.export.raw.RawEventService;
 import com.caravel.adrollup.export.raw.RawPage;
 import com.caravel.adrollup.export.raw.RawRequest;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.schema.EventJson;
 import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.http.Router;
@@ -23,8 +25,8 @@ import java.util.function.Function;
 
 /** The routes under {@code /v1/raw}. */
 public final class RawRoutes {
-  private static final Set<String> LONG_FIELDS =
-      Set.of("advertiser", "campaign", "ad_group", "creative", "cost_micros", "revenue_micros");
+  /** The integers of an item that are not 64-bit fields of an event. */
+  private static final Set<String> SMALL_FIELDS = Set.of("revision", "event_count");
 
   private RawRoutes() {}
 
@@ -51,19 +53,19 @@ public final class RawRoutes {
               RawRequest.parse(QueryRoutes.readRequest(exchange), requests.createContext(exchange));
           ReportRequests.checkAccess(exchange, request.query());
           RawPage<T> page = exchange.awaitResult(pageReader.apply(request));
-          boolean integersAsStrings = request.query().options().integersAsStrings();
+
           memory.sendResponse(
               exchange,
               page.byteCount(),
               "application/json",
-              output -> writePage(output, name, page, integersAsStrings));
+              output -> writePage(output, name, page, request.query()));
         });
   }
 
   /** Converts one item at a time, since a JSON tree is several times as large as its events. */
   private static void writePage(
-      OutputStream output, String name, RawPage<?> page, boolean integersAsStrings)
-      throws IOException {
+      OutputStream output, String name, RawPage<?> page, ReportQuery query) throws IOException {
+    EventJson events = new EventJson(query.schema());
     ObjectWriter writer =
         Json.MAPPER.writer().without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
     try (JsonGenerator json =
@@ -75,7 +77,8 @@ public final class RawRoutes {
       json.writeArrayFieldStart(name);
       for (Object item : page.items()) {
         JsonNode tree = Json.MAPPER.valueToTree(item);
-        formatEventFields(tree, integersAsStrings);
+        events.nameFields(tree);
+        formatEventFields(tree, query.options().integersAsStrings());
         writer.writeValue(json, tree);
       }
       json.writeEndArray();
@@ -94,7 +97,9 @@ public final class RawRoutes {
             Json.MAPPER
                 .getNodeFactory()
                 .textNode(new Timestamp(field.getValue().longValue()).toString()));
-      } else if (integersAsStrings && LONG_FIELDS.contains(field.getKey())) {
+      } else if (integersAsStrings
+          && field.getValue().isIntegralNumber()
+          && !SMALL_FIELDS.contains(field.getKey())) {
         field.setValue(Json.MAPPER.getNodeFactory().textNode(field.getValue().asText()));
       }
     }

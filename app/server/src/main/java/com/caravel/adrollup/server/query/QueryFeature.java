@@ -48,7 +48,7 @@ public final class QueryFeature implements Feature {
         new ReportRequests(
             node.getComponent(AdvertiserCatalog.class),
             node.getComponent(CurrencyHistory.class),
-            node.getEnvironment().clock(),
+            node.getEnvironment(),
             responseMemory);
     node.addComponent(ReportRequests.class, requests);
     new QueryRoutes(service, responseMemory, requests).addRoutes(node.getRouter());

@@ -12,7 +12,7 @@ import com.caravel.adrollup.model.query.RequestContext;
 import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.server.auth.Principal;
 import com.caravel.adrollup.server.http.Exchange;
-import com.caravel.adrollup.transport.Clock;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -41,7 +41,7 @@ public final class ReportRequests {
 
   private final AdvertiserCatalog catalog;
   private final CurrencyHistory history;
-  private final Clock clock;
+  private final NodeEnvironment environment;
   private final ResponseMemory responseMemory;
 
   private interface CatalogReader<T> {
@@ -51,12 +51,12 @@ public final class ReportRequests {
   ReportRequests(
       AdvertiserCatalog catalog,
       CurrencyHistory history,
-      Clock clock,
+      NodeEnvironment environment,
       ResponseMemory responseMemory) {
     this.history = history;
     this.responseMemory = responseMemory;
     this.catalog = catalog;
-    this.clock = clock;
+    this.environment = environment;
   }
 
   /**
@@ -83,10 +83,11 @@ public final class ReportRequests {
   public RequestContext createContext(Exchange exchange) {
     Principal principal = exchange.getPrincipal();
     return new RequestContext(
-        clock.getWallTimeMs(),
+        environment.clock().getWallTimeMs(),
         readOnce(() -> readCurrencies(principal)),
         readOnce(() -> readPeriods(principal)),
-        null);
+        null,
+        environment.topology().schema());
   }
 
   /** Parses the report {@code request}, and checks its advertisers and their currencies. */

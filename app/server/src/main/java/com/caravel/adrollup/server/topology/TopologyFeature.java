@@ -6,6 +6,7 @@ import com.caravel.adrollup.mirror.Mirror;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.PositionCodec;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.schema.SchemaDocument;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.auth.Scope;
@@ -32,6 +33,14 @@ public final class TopologyFeature implements Feature {
 
   @Override
   public void install(NodeContext node) {
+    node.getRouter()
+        .addRoute(
+            "GET",
+            SchemaDocument.PATH,
+            node.getRole() == NodeRole.CENTRAL ? Scope.REPORT : Scope.INGEST,
+            exchange ->
+                exchange.sendJson(
+                    200, SchemaDocument.writeDocument(node.getEnvironment().topology().schema())));
     if (node.getRole() != NodeRole.CENTRAL) {
       return;
     }

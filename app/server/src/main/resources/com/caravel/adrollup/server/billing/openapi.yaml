@@ -66,7 +66,7 @@ paths:
                 time_zone: {type: string}
                 advertiser: {type: integer, format: int64}
                 filters: {type: array, items: {type: object}}
-                type: {type: string, enum: [impression, click, conversion]}
+                type: {type: string, examples: [impression, click, conversion], description: A built-in or declared type.}
                 reason: {type: string}
       responses:
         "200":

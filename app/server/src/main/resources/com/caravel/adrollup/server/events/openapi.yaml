@@ -101,7 +101,9 @@ components:
       type: [string, integer, "null"]
     Event:
       type: object
-      additionalProperties: false
+      additionalProperties:
+        type: [string, number, boolean, "null"]
+        description: A declared dimension or amount. Any other name rejects the event.
       required: [event_id, event_time, type, advertiser]
       properties:
         event_id: {type: [string, integer], description: 1 to 64 bytes.}
@@ -110,7 +112,7 @@ components:
           description: >-
             Epoch milliseconds or RFC 3339. At most an hour ahead and, without the backfill scope,
             at most max_lateness old.
-        type: {enum: [impression, click, conversion]}
+        type: {type: string, examples: [impression, click, conversion], description: A built-in or declared type.}
         advertiser: {$ref: "#/components/schemas/EventInteger"}
         campaign: {$ref: "#/components/schemas/EventInteger"}
         ad_group: {$ref: "#/components/schemas/EventInteger"}

@@ -219,7 +219,7 @@ components:
     RawSelection:
       allOf: [{$ref: "#/components/schemas/EventSelection"}]
       properties:
-        type: {enum: [impression, click, conversion]}
+        type: {type: string, examples: [impression, click, conversion], description: A built-in or declared type.}
         event_id: {type: string}
         event_ids: {type: array, maxItems: 10000, items: {type: string}}
         identities:
@@ -229,6 +229,7 @@ components:
         hour_of_day: {type: integer, minimum: 0, maximum: 23}
         day_of_week: {type: integer, minimum: 1, maximum: 7}
         include_void: {type: boolean}
+        include_retired: {type: boolean, description: Treats the retired fields of the schema as active.}
     RawRequest:
       allOf: [{$ref: "#/components/schemas/RawSelection"}]
       properties:

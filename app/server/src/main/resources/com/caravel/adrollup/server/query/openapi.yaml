@@ -113,11 +113,15 @@ components:
       schema: {type: boolean}
   schemas:
     Dimension:
-      enum: [advertiser, campaign, ad_group, creative, publisher, placement, country, region,
-             device, os, browser, ad_format, type, currency]
+      type: string
+      description: A built-in name, or one from `GET /v1/schema`.
+      examples: [advertiser, campaign, ad_group, creative, publisher, placement, country, region,
+                 device, os, browser, ad_format, type, currency]
     Metric:
-      enum: [impressions, clicks, conversions, cost_micros, revenue_micros, ctr, cpc_micros,
-             cpm_micros, cpa_micros, conversion_rate, roas, events]
+      type: string
+      description: A built-in name, or one from `GET /v1/schema`.
+      examples: [impressions, clicks, conversions, cost_micros, revenue_micros, ctr, cpc_micros,
+                 cpm_micros, cpa_micros, conversion_rate, roas, events]
     RequestTime:
       type: [string, integer]
       description: >-
@@ -239,6 +243,15 @@ components:
         totals: {$ref: "#/components/schemas/ReportRow"}
         comparison: {$ref: "#/components/schemas/Comparison"}
         row_count: {type: integer, description: The number of rows before offset and limit.}
+        declared_after_start:
+          type: array
+          description: The fields of the request that were declared after the start of its range.
+          items:
+            type: object
+            required: [field, declared_at]
+            properties:
+              field: {type: string}
+              declared_at: {type: string, format: date-time}
     Comparison:
       allOf: [{$ref: "#/components/schemas/TimeRange"}]
       required: [unmatched]

@@ -24,6 +24,39 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Topology"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/schema:
+    get:
+      operationId: getSchema
+      summary: Returns the declared fields, on any node.
+      description: >-
+        Central nodes take the scope report, and site nodes the scope ingest. The answer is also a
+        valid file for `adrollup schema apply`.
+      security: [{token: [report]}, {token: [ingest]}]
+      responses:
+        "200":
+          description: The fields by name. Built-in ones are not listed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [dimensions, event_types, amounts, metrics, declarations]
+                properties:
+                  dimensions: {type: object, additionalProperties: {type: object}}
+                  event_types: {type: object, additionalProperties: {type: object}}
+                  amounts: {type: object, additionalProperties: {type: object}}
+                  metrics: {type: object, additionalProperties: {type: [string, object]}}
+                  declarations:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, kind, number, state, declared_at]
+                      properties:
+                        name: {type: string}
+                        kind: {enum: [string, integer, event_type, money, quantity, metric]}
+                        number: {type: integer}
+                        state: {enum: [staged, active, retired]}
+                        declared_at: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/watermark:
     get:
       operationId: getWatermark
@@ -74,5 +107,6 @@ components:
         groups: {type: array, items: {type: object}}
         shards: {type: array, items: {type: object}}
         settings: {type: object, additionalProperties: {type: string}}
+        schema: {type: array, items: {type: object}}
         data_losses: {type: array, items: {type: object}}
         retired_groups: {type: array, items: {type: object}}

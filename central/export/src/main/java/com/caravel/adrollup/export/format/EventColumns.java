@@ -2,14 +2,18 @@ package com.caravel.adrollup.export.format;
 
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.batch.TupleTable;
+import com.caravel.adrollup.model.event.Amount;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.event.Tuples;
+import com.caravel.adrollup.model.query.FieldNames;
+import com.caravel.adrollup.model.schema.Schema;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.apache.parquet.column.ColumnWriter;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
@@ -22,14 +26,10 @@ import org.apache.parquet.schema.Types;
 final class EventColumns {
   private static final LogicalTypeAnnotation INSTANT =
       LogicalTypeAnnotation.timestampType(true, LogicalTypeAnnotation.TimeUnit.MILLIS);
-  private static final List<Binary> TYPE_NAMES =
-      IntStream.range(0, EventType.BUILT_IN_COUNT)
-          .mapToObj(code -> toBinary(EventType.fromCode(code).getApiName()))
-          .toList();
-
-  static final List<Column> ALL = listColumns();
-  static final MessageType SCHEMA =
-      new MessageType("event", ALL.stream().map(Column::type).toList());
+  private final Schema schema;
+  private final List<Binary> typeNames;
+  private final List<Column> columns;
+  private final MessageType messageType;
 
   interface ValueWriter {
     void writeValue(EventBatch batch, int row, ColumnWriter target);
@@ -37,9 +37,41 @@ final class EventColumns {
 
   record Column(Type type, ValueWriter writer) {}
 
-  private EventColumns() {}
+  /** Creates the built-in columns, and after them those of the active fields of schema. */
+  EventColumns(Schema schema) {
+    this.schema = schema;
+    typeNames =
+        FieldNames.of(schema).getEventTypes().values().stream()
+            .sorted()
+            .map(type -> toBinary(schema.getTypeName(type)))
+            .toList();
+    columns = listColumns();
+    messageType = new MessageType("event", columns.stream().map(Column::type).toList());
+  }
 
-  private static List<Column> listColumns() {
+  List<Column> getColumns() {
+    return columns;
+  }
+
+  MessageType getMessageType() {
+    return messageType;
+  }
+
+  /** Throws {@code schema_outdated} if the file would lose a value of batch that is not retired. */
+  void checkBatch(EventBatch batch) {
+    var _ =
+        schema.getTypeName(
+            EventType.fromCode(
+                Integer.SIZE - 1 - Integer.numberOfLeadingZeros(batch.computeTypeMask() | 1)));
+    batch.getDeclaredColumns().listGroups().stream()
+        .filter(group -> Arrays.stream(batch.getCodes(group)).anyMatch(code -> code != 0))
+        .forEach(schema::checkUsable);
+    batch.getDeclaredColumns().listAmounts().stream()
+        .filter(amount -> Arrays.stream(batch.getAmounts(amount)).anyMatch(value -> value != 0))
+        .forEach(schema::checkUsable);
+  }
+
+  private List<Column> listColumns() {
     List<Column> columns = new ArrayList<>();
     columns.add(
         new Column(
@@ -52,7 +84,7 @@ final class EventColumns {
     columns.add(
         new Column(
             createTextType("type"),
-            (batch, row, target) -> target.write(TYPE_NAMES.get(batch.getTypeCodes()[row]), 0, 0)));
+            (batch, row, target) -> target.write(typeNames.get(batch.getTypeCodes()[row]), 0, 0)));
     Dimension.BUILT_IN.stream().map(EventColumns::createDimensionColumn).forEach(columns::add);
     columns.add(
         new Column(
@@ -80,7 +112,22 @@ final class EventColumns {
         new Column(
             Types.optional(PrimitiveTypeName.INT64).as(INSTANT).named("saved_at"),
             EventColumns::writeSavedTime));
+    schema.listDimensions().stream()
+        .filter(Dimension::isDeclared)
+        .map(EventColumns::createDimensionColumn)
+        .forEach(columns::add);
+    schema.listAmounts().stream()
+        .filter(amount -> amount.measure().isDeclared())
+        .map(EventColumns::createAmountColumn)
+        .forEach(columns::add);
     return List.copyOf(columns);
+  }
+
+  private static Column createAmountColumn(Amount amount) {
+    Measure measure = amount.measure();
+    return new Column(
+        createLongType(amount.name()),
+        (batch, row, target) -> target.write(batch.getAmount(row, measure), 0, 0));
   }
 
   private static Column createDimensionColumn(Dimension dimension) {
@@ -99,11 +146,12 @@ final class EventColumns {
   private static Binary sliceText(EventBatch batch, int row, Dimension dimension) {
     TupleTable tuples = batch.getTuples(dimension.getGroup());
     byte[] bytes = tuples.getBytes();
-    int start =
-        Tuples.findStringStart(
-            bytes,
-            tuples.getStart(batch.getCodes(dimension.getGroup())[row]),
-            dimension.getIndexInGroup());
+    int code = batch.getCode(row, dimension);
+    if (dimension.isDeclared()) {
+      return Binary.fromReusedByteArray(
+          bytes, tuples.getStart(code), tuples.getEnd(code) - tuples.getStart(code));
+    }
+    int start = Tuples.findStringStart(bytes, tuples.getStart(code), dimension.getIndexInGroup());
     return Binary.fromReusedByteArray(bytes, start, Tuples.getStringLength(bytes, start));
   }
 

@@ -3,6 +3,7 @@ package com.caravel.adrollup.export.format;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.transport.Futures;
 import java.io.IOException;
@@ -46,6 +47,7 @@ public final class ParquetEventWriter {
 
   private record RowGroup(long rowCount, CompletableFuture<ColumnChunkPageWriteStore> pages) {}
 
+  private final EventColumns columns;
   private final StreamFile stream;
   private final ParquetFileWriter file;
   private final Executor executor;
@@ -57,15 +59,22 @@ public final class ParquetEventWriter {
   private long rowCount;
 
   /** Starts a file. Up to parallelism row groups are encoded on executor at once. */
-  public ParquetEventWriter(OutputStream output, Executor executor, int parallelism)
+  public ParquetEventWriter(Schema schema, OutputStream output, Executor executor, int parallelism)
       throws IOException {
 
+    columns = new EventColumns(schema);
     this.executor = executor;
     this.parallelism = parallelism;
     stream = new StreamFile(output);
     file =
         new ParquetFileWriter(
-            stream, EventColumns.SCHEMA, ParquetFileWriter.Mode.CREATE, 0, 0, null, PROPERTIES);
+            stream,
+            columns.getMessageType(),
+            ParquetFileWriter.Mode.CREATE,
+            0,
+            0,
+            null,
+            PROPERTIES);
     file.start();
   }
 
@@ -125,16 +134,16 @@ public final class ParquetEventWriter {
     }
   }
 
-  private static ColumnChunkPageWriteStore encodePages(List<ByteBuffer> batches) {
+  private ColumnChunkPageWriteStore encodePages(List<ByteBuffer> batches) {
     CompressionCodecFactory codecs =
         new CodecFactory(new PlainParquetConfiguration(), PROPERTIES.getPageSizeThreshold());
     ColumnChunkPageWriteStore pages =
         ColumnChunkPageWriteStore.builder()
             .withCompressorProvider(_ -> codecs.getCompressor(CompressionCodecName.SNAPPY))
-            .withSchema(EventColumns.SCHEMA)
+            .withSchema(columns.getMessageType())
             .withAllocator(PROPERTIES.getAllocator())
             .build();
-    try (ColumnWriteStore store = PROPERTIES.newColumnWriteStore(EventColumns.SCHEMA, pages)) {
+    try (ColumnWriteStore store = PROPERTIES.newColumnWriteStore(columns.getMessageType(), pages)) {
       batches.forEach(batch -> writeRows(BatchCodec.decode(batch), store));
     } finally {
       codecs.release();
@@ -142,12 +151,13 @@ public final class ParquetEventWriter {
     return pages;
   }
 
-  private static void writeRows(EventBatch batch, ColumnWriteStore store) {
+  private void writeRows(EventBatch batch, ColumnWriteStore store) {
+    columns.checkBatch(batch);
     List<ColumnWriter> targets =
-        EventColumns.SCHEMA.getColumns().stream().map(store::getColumnWriter).toList();
+        columns.getMessageType().getColumns().stream().map(store::getColumnWriter).toList();
     for (int row = 0; row < batch.getRowCount(); row++) {
       for (int column = 0; column < targets.size(); column++) {
-        EventColumns.ALL.get(column).writer().writeValue(batch, row, targets.get(column));
+        columns.getColumns().get(column).writer().writeValue(batch, row, targets.get(column));
       }
       store.endRecord();
     }

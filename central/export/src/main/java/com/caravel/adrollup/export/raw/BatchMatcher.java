@@ -8,6 +8,7 @@ import com.caravel.adrollup.model.event.Tuples;
 import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.model.query.ReportQuery;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.OffsetDateTime;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -37,20 +38,26 @@ final class BatchMatcher {
         .toArray();
   }
 
-  /** Evaluates a filter whose dimensions are all in the tuple that starts at bytes[start]. */
-  static boolean matchesTuple(Filter filter, byte[] bytes, int start) {
+  /** Evaluates a filter whose dimensions are all in the tuple bytes[start, end). */
+  static boolean matchesTuple(Filter filter, byte[] bytes, int start, int end) {
     return switch (filter) {
       case Filter.All all ->
-          all.operands().stream().allMatch(operand -> matchesTuple(operand, bytes, start));
+          all.operands().stream().allMatch(operand -> matchesTuple(operand, bytes, start, end));
       case Filter.Any any ->
-          any.operands().stream().anyMatch(operand -> matchesTuple(operand, bytes, start));
-      case Filter.Not not -> !matchesTuple(not.operand(), bytes, start);
+          any.operands().stream().anyMatch(operand -> matchesTuple(operand, bytes, start, end));
+      case Filter.Not not -> !matchesTuple(not.operand(), bytes, start, end);
       case Filter.TypeIn _ ->
           throw new IllegalArgumentException("A tuple has no event type: filter=" + filter);
       case Filter.IdLeaf ids ->
-          ids.matchesId(Tuples.readLong(bytes, start, ids.dimension().getIndexInGroup()));
+          ids.matchesId(
+              ids.dimension().isDeclared()
+                  ? Tuples.readDeclaredLong(bytes, start, end)
+                  : Tuples.readLong(bytes, start, ids.dimension().getIndexInGroup()));
       case Filter.TextLeaf texts ->
-          texts.matchesText(Tuples.readString(bytes, start, texts.dimension().getIndexInGroup()));
+          texts.matchesText(
+              texts.dimension().isDeclared()
+                  ? new String(bytes, start, end - start, StandardCharsets.UTF_8)
+                  : Tuples.readString(bytes, start, texts.dimension().getIndexInGroup()));
     };
   }
 
@@ -112,7 +119,8 @@ final class BatchMatcher {
   private static boolean[] evaluateLeaf(Filter.Leaf leaf, TupleTable tuples) {
     boolean[] matchesByTuple = new boolean[tuples.getTupleCount()];
     for (int code = 0; code < matchesByTuple.length; code++) {
-      matchesByTuple[code] = matchesTuple(leaf, tuples.getBytes(), tuples.getStart(code));
+      matchesByTuple[code] =
+          matchesTuple(leaf, tuples.getBytes(), tuples.getStart(code), tuples.getEnd(code));
     }
     return matchesByTuple;
   }

@@ -42,6 +42,7 @@ record PageBounds(
 
   static long estimateBytes(Event event) {
     return EVENT_OVERHEAD_BYTES
+        + event.declared().estimateHeapBytes()
         + (long) Character.BYTES * streamTexts(event).mapToInt(String::length).sum();
   }
 

@@ -5,11 +5,13 @@ import com.caravel.adrollup.model.coverage.LogPosition;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.EventIdentity;
 import com.caravel.adrollup.model.event.EventIds;
+import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.query.FieldNames;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.model.query.RequestContext;
 import com.caravel.adrollup.model.query.RequestValue;
+import com.caravel.adrollup.model.schema.FieldState;
 import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.time.Zone;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -48,7 +51,8 @@ public record RawRequest(
           "identities",
           "hour_of_day",
           "day_of_week",
-          "include_void");
+          "include_void",
+          "include_retired");
   private static final List<String> PAGE_FIELDS =
       Stream.concat(SELECTOR_FIELDS.stream(), Stream.of("limit", "cursor")).toList();
 
@@ -73,18 +77,27 @@ public record RawRequest(
       throw createCursorError(cursor);
     }
     Long nowMs = firstPageTime == null ? context.nowMs() : Long.valueOf(firstPageTime);
+    Schema schema =
+        request.getField("include_retired").asFlag()
+            ? context.schema().activateFields(FieldState.RETIRED)
+            : context.schema();
+    Map<String, EventType> types = FieldNames.of(schema).getEventTypes();
     ReportQuery query =
         ReportQueryParser.parseSelection(
             request,
             fields,
             new RequestContext(
-                nowMs, context.currencies(), context.currencyPeriods(), context.resolvedZone()));
+                nowMs,
+                context.currencies(),
+                context.currencyPeriods(),
+                context.resolvedZone(),
+                schema));
     RequestValue type = request.getField("type");
     EventSelector selector =
         new EventSelector(
-            type.isPresent() ? type.asChoice(FieldNames.of(Schema.BUILT_IN).getEventTypes()) : null,
+            type.isPresent() ? type.asChoice(types) : null,
             parseEventIds(request.getField("event_id"), request.getField("event_ids")),
-            parseIdentities(request.getField("identities"), query.timeZone()),
+            parseIdentities(request.getField("identities"), query.timeZone(), types),
             parseOrdinal(request.getField("hour_of_day"), 0, 23),
             parseOrdinal(request.getField("day_of_week"), 1, 7),
             request.getField("include_void").asFlag());
@@ -150,22 +163,25 @@ public record RawRequest(
     }
   }
 
-  private static @Nullable List<EventIdentity> parseIdentities(RequestValue value, Zone timeZone) {
+  private static @Nullable List<EventIdentity> parseIdentities(
+      RequestValue value, Zone timeZone, Map<String, EventType> types) {
     if (!value.isPresent()) {
       return null;
     }
-    List<EventIdentity> identities = value.mapElements(element -> parseIdentity(element, timeZone));
+    List<EventIdentity> identities =
+        value.mapElements(element -> parseIdentity(element, timeZone, types));
     if (identities.size() > MAX_LIMIT) {
       throw value.createMismatchError("at most " + MAX_LIMIT + " identities");
     }
     return identities;
   }
 
-  private static EventIdentity parseIdentity(RequestValue value, Zone timeZone) {
+  private static EventIdentity parseIdentity(
+      RequestValue value, Zone timeZone, Map<String, EventType> types) {
     value.checkFields(List.of("advertiser", "type", "event_time", "event_id"));
     return new EventIdentity(
         value.getField("advertiser").asInteger(0),
-        value.getField("type").asChoice(FieldNames.of(Schema.BUILT_IN).getEventTypes()),
+        value.getField("type").asChoice(types),
         value.getField("event_time").asTimeMs(timeZone),
         parseEventId(value.getField("event_id")));
   }

@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,20 +40,31 @@ final class ScanPrefilter implements RowFilter {
         advertiserFilters.add(ids);
       }
     }
-    for (DimensionGroup group : DimensionGroup.ALL) {
+    Set<DimensionGroup> groups = new TreeSet<>(DimensionGroup.ALL);
+    filter.getDimensions().forEach(dimension -> groups.add(dimension.getGroup()));
+    for (DimensionGroup group : groups) {
       filtersByGroup.put(
           group,
           new Filter.All(
               filter.getConjuncts().stream()
                   .filter(conjunct -> !conjunct.readsEventType())
-                  .filter(conjunct -> group.getDimensions().containsAll(conjunct.getDimensions()))
+                  .filter(
+                      conjunct ->
+                          conjunct.getDimensions().stream()
+                              .allMatch(dimension -> dimension.getGroup() == group))
                   .toList()));
     }
   }
 
   @Override
+  public List<DimensionGroup> getGroups() {
+    return List.copyOf(filtersByGroup.keySet());
+  }
+
+  @Override
   public boolean acceptsTuple(DimensionGroup group, byte[] tuple) {
-    return BatchMatcher.matchesTuple(Objects.requireNonNull(filtersByGroup.get(group)), tuple, 0);
+    return BatchMatcher.matchesTuple(
+        Objects.requireNonNull(filtersByGroup.get(group)), tuple, 0, tuple.length);
   }
 
   @Override

@@ -10,6 +10,7 @@ import com.caravel.adrollup.export.raw.RawRequest;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.query.RequestContext;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.settings.Settings;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -122,7 +123,7 @@ class ParquetEventWriterTest {
       throws Exception {
     try (export;
         OutputStream output = Files.newOutputStream(file)) {
-      ParquetEventWriter writer = new ParquetEventWriter(output, Runnable::run, 2);
+      ParquetEventWriter writer = new ParquetEventWriter(Schema.BUILT_IN, output, Runnable::run, 2);
       for (List<ByteBuffer> chunk = cluster.simulation.await(export.readChunk());
           !chunk.isEmpty();
           chunk = cluster.simulation.await(export.readChunk())) {

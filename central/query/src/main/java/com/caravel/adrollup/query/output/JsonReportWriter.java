@@ -4,7 +4,10 @@ import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportShape;
 import com.caravel.adrollup.model.query.ReportShape.RowKind;
+import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.query.TimeShift;
+import com.caravel.adrollup.model.schema.DeclaredField;
+import com.caravel.adrollup.model.schema.FieldKind;
 import com.caravel.adrollup.query.report.ComparisonJoin;
 import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.query.result.ReportRow;
@@ -15,8 +18,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +105,7 @@ public final class JsonReportWriter {
 
   /**
    * Returns the fields {@code range}, and as requested {@code totals}, {@code comparison} and
-   * {@code row_count}.
+   * {@code row_count}, and {@code declared_after_start} if it applies.
    */
   public static ObjectNode createSummary(ReportQuery query, long rowCount, ReportSummary summary)
       throws IOException {
@@ -120,12 +125,36 @@ public final class JsonReportWriter {
       if (query.options().comparisonRange() != null) {
         writeComparison(ComparisonJoin.createPreviousQuery(query), summary, generator);
       }
+      writeDeclarationTimes(query, generator);
       if (query.options().rowCount()) {
         generator.writeNumberField("row_count", rowCount);
       }
       generator.writeEndObject();
     }
     return Json.MAPPER.readValue(output.toByteArray(), ObjectNode.class);
+  }
+
+  /** Lists the fields of query that live events of one of its ranges cannot all have. */
+  private static void writeDeclarationTimes(ReportQuery query, JsonGenerator generator)
+      throws IOException {
+    TimeRange previous = query.options().comparisonRange();
+    long fromMs = Math.min(query.fromMs(), previous == null ? Long.MAX_VALUE : previous.fromMs());
+    List<DeclaredField> fields =
+        query.listUsedFields().stream()
+            .filter(field -> field.kind() != FieldKind.METRIC && field.declaredAtMs() > fromMs)
+            .toList();
+    if (fields.isEmpty()) {
+      return;
+    }
+    generator.writeArrayFieldStart("declared_after_start");
+    for (DeclaredField field : fields) {
+      generator.writeStartObject();
+      generator.writeStringField("field", field.name());
+      generator.writeStringField(
+          "declared_at", Instant.ofEpochMilli(field.declaredAtMs()).toString());
+      generator.writeEndObject();
+    }
+    generator.writeEndArray();
   }
 
   private static void writeComparison(

@@ -31,8 +31,7 @@ import java.util.stream.Stream;
 
 /** Computes a report's rows, totals and comparison on the snapshots of one session. */
 public record ReportComposer(ShardEngine engine, GroupOperation operation, SourcePlanner planner) {
-  private static final List<Metric> COUNTS =
-      List.of(Metric.IMPRESSIONS, Metric.CLICKS, Metric.CONVERSIONS);
+  private static final List<Metric> COUNTS = List.of(Metric.EVENTS);
 
   public CompletableFuture<Report> composeReport(ReportQuery query, QueryAttempt attempt) {
     return computeRows(query.includeSkippedRows(), attempt.getSession())

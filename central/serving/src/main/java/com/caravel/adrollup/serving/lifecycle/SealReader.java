@@ -294,7 +294,7 @@ final class SealReader {
     }
 
     private CompletableFuture<Message<ExportResponse>> requestPage(Source source, Cursor cursor) {
-      if (!environment.settings().get(ServingSettings.ENABLED)) {
+      if (!ServingSettings.areTablesEnabled(environment.topology())) {
         throw new CancellationException("Serving tables were turned off");
       }
       return Steps.callWithRetries(

@@ -381,6 +381,6 @@ public final class TableMaintainer {
   }
 
   private boolean isEnabled() {
-    return environment.settings().get(ServingSettings.ENABLED);
+    return ServingSettings.areTablesEnabled(environment.topology());
   }
 }

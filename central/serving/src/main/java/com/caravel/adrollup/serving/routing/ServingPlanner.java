@@ -47,12 +47,11 @@ final class ServingPlanner implements SourcePlanner {
 
   private boolean mayReadTables(ReportQuery query) {
     TimeRange range = TablePlan.getWholeCells(query);
-    return context.environment().settings().get(ServingSettings.ENABLED)
+    return ServingSettings.areTablesEnabled(context.environment().topology())
         && !exclusions.allTables
         && exclusions.restartCount < MAX_TABLE_ATTEMPTS
         && query.advertiser() != null
         && !query.usesDeclaredFields()
-        && !query.schema().hasDeclaredTypes()
         && range.fromMs() < range.toMs()
         && TableEngine.supportsQuery(query);
   }

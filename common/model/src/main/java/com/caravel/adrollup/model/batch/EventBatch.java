@@ -227,6 +227,18 @@ public final class EventBatch {
     return EventIds.decode(columns.idBytes, columns.idOffsets[row], columns.idOffsets[row + 1]);
   }
 
+  /** Returns row's code in {@link #getTuples} of the group of dimension. */
+  public int getCode(int row, Dimension dimension) {
+    return hasGroup(dimension.getGroup()) ? getCodes(dimension.getGroup())[row] : 0;
+  }
+
+  /** Returns row's value of any amount. */
+  public long getAmount(int row, Measure amount) {
+    return amount.isDeclared() && amount.getDeclaredIndex() >= columns.declaredAmounts.length
+        ? 0
+        : getAmounts(amount)[row];
+  }
+
   /** Returns row's value of a numeric dimension. */
   public long getLong(int row, Dimension dimension) {
     return getTuples(dimension.getGroup()).getLong(getCode(row, dimension), dimension);
@@ -272,10 +284,6 @@ public final class EventBatch {
 
   private boolean hasGroup(DimensionGroup group) {
     return group.getIndex() < tuplesByGroup.size();
-  }
-
-  private int getCode(int row, Dimension dimension) {
-    return hasGroup(dimension.getGroup()) ? getCodes(dimension.getGroup())[row] : 0;
   }
 
   private DeclaredValues getDeclaredValues(int row) {

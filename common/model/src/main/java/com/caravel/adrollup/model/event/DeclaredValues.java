@@ -71,6 +71,12 @@ public final class DeclaredValues implements Comparable<DeclaredValues> {
     return tuples.length == 0 && amounts.length == 0;
   }
 
+  /** Returns the approximate heap size. */
+  public long estimateHeapBytes() {
+    return (long) Long.BYTES * amounts.length
+        + Arrays.stream(tuples).mapToLong(tuple -> 24 + tuple.length).sum();
+  }
+
   /** Returns the groups whose value is not the default, ascending. */
   public List<DimensionGroup> listGroups() {
     return IntStream.range(0, tuples.length)

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.model.query;
 
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.time.Zone;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -146,11 +147,19 @@ public final class ReportQueryParser {
    */
   public static ReportQuery parseSelection(
       RequestValue request, List<String> otherFields, @Nullable Long nowMs) {
+    return parseSelection(request, otherFields, nowMs, Schema.BUILT_IN);
+  }
+
+  /** Like {@link #parseSelection(RequestValue, List, Long)}, with the fields of schema. */
+  public static ReportQuery parseSelection(
+      RequestValue request, List<String> otherFields, @Nullable Long nowMs, Schema schema) {
     if (request.getField("advertiser").node().isArray()) {
       throw request.getField("advertiser").createMismatchError("one id");
     }
     return parseSelection(
-        request, otherFields, new RequestContext(nowMs, RequestContext.NONE.currencies(), null));
+        request,
+        otherFields,
+        new RequestContext(nowMs, RequestContext.NONE.currencies(), null).withSchema(schema));
   }
 
   /**

@@ -2,7 +2,9 @@ package com.caravel.adrollup.model.schema;
 
 import com.caravel.adrollup.model.event.Amount;
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.event.Measure;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
@@ -53,6 +55,18 @@ public record Schema(@JsonValue List<DeclaredField> fields) {
     return new Schema(fields.stream().filter(predicate).toList());
   }
 
+  /** Returns this schema with its fields in state made active. */
+  public Schema activateFields(FieldState state) {
+    return new Schema(
+        fields.stream()
+            .map(
+                field ->
+                    field.state() == state
+                        ? field.withState(FieldState.ACTIVE, field.declaredAtMs())
+                        : field)
+            .toList());
+  }
+
   /** Returns whether events may have a declared type. */
   public boolean hasDeclaredTypes() {
     return fields.stream().anyMatch(field -> field.kind() == FieldKind.EVENT_TYPE);
@@ -80,6 +94,27 @@ public record Schema(@JsonValue List<DeclaredField> fields) {
     return type.isDeclared()
         ? findType(type).orElseThrow(() -> SchemaErrors.createOutdatedError("type " + type)).name()
         : type.getApiName();
+  }
+
+  /** Throws {@code schema_outdated} unless a declared group is active or retired. */
+  public void checkUsable(DimensionGroup group) {
+    checkUsable(FieldKind::isDimension, group.getIndex(), group);
+  }
+
+  /** Throws {@code schema_outdated} unless a declared amount is active or retired. */
+  public void checkUsable(Measure amount) {
+    checkUsable(FieldKind::isAmount, amount.getAmountNumber(), amount);
+  }
+
+  private void checkUsable(Predicate<FieldKind> kinds, int number, Object subject) {
+    for (DeclaredField field : fields) {
+      if (field.number() == number
+          && kinds.test(field.kind())
+          && field.state() != FieldState.STAGED) {
+        return;
+      }
+    }
+    throw SchemaErrors.createOutdatedError("the field " + subject);
   }
 
   private <T> List<T> listFields(

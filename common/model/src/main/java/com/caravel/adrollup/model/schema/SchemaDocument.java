@@ -13,6 +13,9 @@ import java.util.List;
  * of their numbers, states and times of declaration.
  */
 public final class SchemaDocument {
+  /** The route of the document, on nodes of both roles. */
+  public static final String PATH = "/v1/schema";
+
   private SchemaDocument() {}
 
   public static ObjectNode writeDocument(Schema schema) {

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -34,6 +35,8 @@ public final class SchemaRules {
           "void",
           "reason",
           "saved_at",
+          "event_count",
+          "declared",
           "advertiser_name",
           "campaign_name",
           "ad_group_name",
@@ -44,6 +47,8 @@ public final class SchemaRules {
           "minute",
           "quarter_hour",
           "year");
+
+  private static final Set<String> BUILT_IN_NAMES = Set.copyOf(listBuiltInOwners().keySet());
 
   private SchemaRules() {}
 
@@ -106,7 +111,11 @@ public final class SchemaRules {
   public static boolean isAvailableName(String name) {
     return NAME.matcher(name).matches()
         && !name.startsWith(PREVIOUS_PREFIX)
-        && !listBuiltInOwners().containsKey(normalizeName(name));
+        && !isBuiltInName(name);
+  }
+
+  static boolean isBuiltInName(String name) {
+    return BUILT_IN_NAMES.contains(normalizeName(name));
   }
 
   private static boolean isDeclaredBy(DeclaredField field, SchemaFile.Entry entry) {
