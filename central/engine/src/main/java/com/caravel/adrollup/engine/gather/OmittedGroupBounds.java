@@ -91,7 +91,7 @@ final class OmittedGroupBounds {
    * A group is on at least one shard, and scores highest when it is on those with the highest
    * positive bounds.
    */
-  private BigInteger findMaxScore(SortKey sortKey) {
+  BigInteger findMaxScore(SortKey sortKey) {
     List<BigInteger> lastScores =
         truncatedResults.stream()
             .map(result -> getScore(result, result.getRowCount() - 1, sortKey))

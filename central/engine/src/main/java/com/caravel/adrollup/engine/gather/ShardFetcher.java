@@ -28,6 +28,15 @@ public interface ShardFetcher {
     return Optional.empty();
   }
 
+  /**
+   * Works like fetching {@link Subquery#selectLookup} of {@code candidates}, if the shard can divide
+   * them among its own sources. Called on the event loop.
+   */
+  default Optional<CompletableFuture<PartialResult>> lookUpGroups(
+      int shardIndex, Subquery subquery, PartialResult candidates) {
+    return Optional.empty();
+  }
+
   /** Returns false if {@link #finishAtSources} always declines. Thread-safe. */
   default boolean mayFinishAtSources() {
     return false;

@@ -60,18 +60,14 @@ final class ShardRounds {
    * and the report's own scope, and must end before another starts.
    */
   CompletableFuture<List<PartialResult>> fetchRound(GroupSelection selection) {
-    return fetchRound(selection, listShardIndexes());
+    return fetchShards(listShardIndexes(), shardIndex -> fetchGroups(shardIndex, selection));
   }
 
-  private CompletableFuture<List<PartialResult>> fetchRound(
-      GroupSelection selection, List<Integer> shardIndexes) {
-    return CompletableFuture.completedFuture(selection)
+  private CompletableFuture<List<PartialResult>> fetchShards(
+      List<Integer> shardIndexes, Function<Integer, CompletableFuture<PartialResult>> call) {
+    return CompletableFuture.completedFuture(shardIndexes)
         .thenComposeAsync(
-            _ ->
-                Futures.collectAll(
-                    shardIndexes.stream()
-                        .map(shardIndex -> fetchGroups(shardIndex, selection))
-                        .toList()),
+            _ -> Futures.collectAll(shardIndexes.stream().map(call).toList()),
             limits.loop())
         .thenApply(this::recordResults);
   }
@@ -145,7 +141,13 @@ final class ShardRounds {
       Subquery subquery, PartialResult candidates, List<Integer> shardIndexes) {
     GroupSelection lookup = subquery.selectLookup(candidates);
     return continueOnPool(
-        fetchRound(lookup, shardIndexes),
+        fetchShards(
+            shardIndexes,
+            shardIndex ->
+                (hasAllGroups(shardIndex)
+                        ? Optional.<CompletableFuture<PartialResult>>empty()
+                        : fetcher.lookUpGroups(shardIndex, subquery, candidates))
+                    .orElseGet(() -> fetchGroups(shardIndex, lookup))),
         results -> {
           if (results.stream().anyMatch(PartialResult::isTruncated)) {
             throw ResultFinisher.createTooLargeError(lookup.maxRowCount());
@@ -218,12 +220,16 @@ final class ShardRounds {
   }
 
   private CompletableFuture<PartialResult> fetchGroups(int shardIndex, GroupSelection selection) {
-    return firstResults.isEmpty() || firstResults.get(shardIndex).isTruncated()
+    return !hasAllGroups(shardIndex)
         ? fetcher.fetchGroups(shardIndex, selection)
         : job.runTask(
             () ->
                 selection
                     .filterGroups(query, firstResults.get(shardIndex))
                     .withStats(ScanStats.NONE));
+  }
+
+  private boolean hasAllGroups(int shardIndex) {
+    return !firstResults.isEmpty() && !firstResults.get(shardIndex).isTruncated();
   }
 }

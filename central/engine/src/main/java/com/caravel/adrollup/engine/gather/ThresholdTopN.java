@@ -2,6 +2,7 @@ package com.caravel.adrollup.engine.gather;
 
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.Subquery;
+import com.caravel.adrollup.model.query.SortKey;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
  * group that no shard returned; otherwise the search repeats with more groups per shard.
  */
 record ThresholdTopN(Subquery subquery, ShardRounds rounds) {
-  private static final int GROWTH_FACTOR = 8;
+  private static final int MAX_GROWTH_FACTOR = 8;
 
   /**
    * Every shard may have a part of each candidate, so one shard names at most this share of a
@@ -50,12 +51,29 @@ record ThresholdTopN(Subquery subquery, ShardRounds rounds) {
               if (isProven) {
                 return CompletableFuture.completedFuture(Optional.of(report));
               }
+              int factor = selectGrowthFactor(report, results);
               return report.getRowCount() > 0
-                      && (long) fetchRowCount * GROWTH_FACTOR
+                      && (long) fetchRowCount * factor
                           <= rounds.maxFetchRowCount / MAX_FETCH_DIVISOR
                       && rounds.mayGuessAgain()
-                  ? searchLeadingGroups(fetchRowCount * GROWTH_FACTOR)
+                  ? searchLeadingGroups(fetchRowCount * factor)
                   : CompletableFuture.completedFuture(Optional.empty());
             });
+  }
+
+  /** Assumes that sums fall at least with the square root of their rank, and doubles the need. */
+  private int selectGrowthFactor(PartialResult report, List<PartialResult> results) {
+    SortKey first = subquery.query().orderBy().getFirst();
+    if (!first.descending() || !report.isTruncated()) {
+      return MAX_GROWTH_FACTOR;
+    }
+    double lastScore = OmittedGroupBounds.getScore(report, report.getRowCount() - 1, first).doubleValue();
+    double ratio =
+        new OmittedGroupBounds(subquery.query(), results, rounds).findMaxScore(first).doubleValue()
+            / lastScore;
+    // A tie ends only where its run of equal sums does.
+    return lastScore > 0 && ratio > 1
+        ? Math.clamp(Math.round(2 * ratio * ratio), 2, MAX_GROWTH_FACTOR)
+        : MAX_GROWTH_FACTOR;
   }
 }

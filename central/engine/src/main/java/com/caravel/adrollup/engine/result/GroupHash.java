@@ -21,7 +21,11 @@ public final class GroupHash {
   }
 
   public static int hashText(byte[] value) {
-    return (int) HASHER.hashBytesToLong(value);
+    return (int) hashTextToLong(value);
+  }
+
+  public static long hashTextToLong(byte[] value) {
+    return HASHER.hashBytesToLong(value);
   }
 
   /** Returns the odd factor of the value hash at {@code keyIndex} of {@code group_by}. */

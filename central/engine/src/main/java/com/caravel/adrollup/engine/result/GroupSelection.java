@@ -140,6 +140,20 @@ public record GroupSelection(
         Kind.PROBE, maxRowCount, hashStart, hashEnd, hashes, shape, scope, null);
   }
 
+  /** Returns the groups of this selection of {@code query}, without its order and limit. */
+  public GroupSelection toUnordered(ReportQuery query) {
+    ReportQuery unordered =
+        new Subquery(adaptQuery(query))
+            .changeQuery(builder -> builder.orderBy(List.of()).limit(ReportQuery.NO_LIMIT))
+            .query();
+    return new GroupSelection(
+        Kind.UNORDERED, maxRowCount, hashStart, hashEnd, hashes, QueryShape.of(unordered), scope, null);
+  }
+
+  public GroupSelection withMaxRowCount(int newMaxRowCount) {
+    return new GroupSelection(kind, newMaxRowCount, hashStart, hashEnd, hashes, shape, scope, ranking);
+  }
+
   public GroupSelection withShapeOf(ReportQuery query) {
     return new GroupSelection(
         kind, maxRowCount, hashStart, hashEnd, hashes, QueryShape.of(query), scope, null);

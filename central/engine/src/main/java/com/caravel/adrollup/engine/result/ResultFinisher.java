@@ -188,9 +188,11 @@ public final class ResultFinisher {
   private static List<IntUnaryOperator> createAscendingDigits(
       ReportQuery query, PartialResult groups, SortKey sortKey) {
     return switch (sortKey.field()) {
-      case Metric metric when metric.isRatio() ->
-          DigitSorter.createLongDigits(
-              row -> encodeRatio(groups.getRatio(metric, row), sortKey.descending()));
+      case Metric metric when metric.isRatio() -> {
+        IntToDoubleFunction ratios = groups.createReader(metric);
+        yield DigitSorter.createLongDigits(
+            row -> encodeRatio(ratios.applyAsDouble(row), sortKey.descending()));
+      }
       case Metric metric -> createSumDigits(groups.getSums(metric));
       case GroupKey key ->
           switch (groups.keys.get(query.groupBy().indexOf(key))) {

@@ -2,10 +2,8 @@ package com.caravel.adrollup.engine.result;
 
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -136,7 +134,7 @@ public final class ResultMerger {
   }
 
   private TextColumn concatenateTexts(int keyIndex) {
-    Map<ByteBuffer, Integer> codesByValue = new HashMap<>();
+    LongIndex codesByHash = new LongIndex();
     List<byte[]> values = new ArrayList<>();
     int[] codes = new int[inputRowCount];
     int inputRow = 0;
@@ -144,16 +142,25 @@ public final class ResultMerger {
       TextColumn column = (TextColumn) input.keys.get(keyIndex);
       int[] mergedCodes = new int[column.values.length];
       for (int code = 0; code < mergedCodes.length; code++) {
-        mergedCodes[code] =
-            codesByValue.computeIfAbsent(ByteBuffer.wrap(column.values[code]), _ -> values.size());
-        if (mergedCodes[code] == values.size()) {
-          values.add(column.values[code]);
-        }
+        mergedCodes[code] = internValue(column.values[code], codesByHash, values);
       }
       for (int code : column.codes) {
         codes[inputRow++] = mergedCodes[code];
       }
     }
     return new TextColumn(codes, values.toArray(byte[][]::new));
+  }
+
+  /** Returns the index of {@code value} in {@code values}. A collision takes the next free hash. */
+  private static int internValue(byte[] value, LongIndex codesByHash, List<byte[]> values) {
+    for (long hash = GroupHash.hashTextToLong(value); ; hash++) {
+      int code = codesByHash.internKey(hash);
+      if (code == values.size()) {
+        values.add(value);
+      }
+      if (Arrays.equals(values.get(code), value)) {
+        return code;
+      }
+    }
   }
 }

@@ -76,8 +76,7 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
                 sources,
                 session.getCancellation(),
                 session::getMergePriority);
-    // No group is exchanged: each source finds its own leading rows, whatever the order.
-    return sources.hasDisjointGroups()
+    return sources.isOnOneNode()
         ? sources
             .finishAtSources(report, maxRowCount)
             .thenCompose(rows -> rows.map(CompletableFuture::completedFuture).orElseGet(search))

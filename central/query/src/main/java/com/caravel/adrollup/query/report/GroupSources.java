@@ -9,8 +9,8 @@ import com.caravel.adrollup.engine.gather.ShardFetcher;
 public interface GroupSources extends ShardFetcher {
   int getSourceCount();
 
-  /** Returns true only if each group of the query has all of its events in one source. */
-  default boolean hasDisjointGroups() {
+  /** Returns true if the only source can run the whole search, in {@link #finishAtSources}. */
+  default boolean isOnOneNode() {
     return false;
   }
 }

@@ -98,8 +98,9 @@ public final class ChunkStore {
     return sentChunkCount;
   }
 
-  /** Divides and keeps {@code groups}, at most until {@code cancellation}. */
+  /** Divides and keeps {@code groups} under a random {@code outputId}, at most until cancellation. */
   public CompletableFuture<SourceOutput> storeGroups(
+      long outputId,
       PartialResult groups,
       Partitioner partitioner,
       Cancellation cancellation,
@@ -108,7 +109,6 @@ public final class ChunkStore {
     if (groups.getRowCount() == 0) {
       return CompletableFuture.completedFuture(new SourceOutput(summary));
     }
-    long outputId = environment.random().nextLong();
     int parallelism = environment.loop().getParallelism(WorkerPool.QUERY);
     MemoryQuota.Account memory = engine.getResources().openAccount();
     List<Slice> slices = new ArrayList<>();
@@ -220,7 +220,8 @@ public final class ChunkStore {
     return environment.loop().schedule(IDLE_TIMEOUT_MS, () -> removeOutput(outputId));
   }
 
-  private void removeOutput(long outputId) {
+  /** Frees an output of this node, if it has one with {@code outputId}. */
+  public void removeOutput(long outputId) {
     Output output = outputsById.remove(outputId);
     if (output != null) {
       output.expiry().cancel();

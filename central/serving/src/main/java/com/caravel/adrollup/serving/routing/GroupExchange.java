@@ -298,19 +298,16 @@ final class GroupExchange {
                 route
                     .context()
                     .chunks()
-                    .storeGroups(
-                        groups, partitioner, session.getCancellation(), session::getMergePriority));
+                    .storeGroups(route.context().environment().random().nextLong(), groups, partitioner, session.getCancellation(), session::getMergePriority));
   }
 
   /** Merges each partition of {@code chunks} on the next of {@code nodeNames}. */
   private List<CompletableFuture<SourceOutput>> mergeChunks(
       Subquery report, int maxRowCount, List<Chunk> chunks, List<String> nodeNames) {
     ScanRound round =
-        new ScanRound(
-            route.context().environment().clock(),
-            plan.query,
+        new ScanRound(plan.query,
             new ScanParameters(
-                List.of(), DigestMap.EMPTY, Action.FINISH, report.selectReport(maxRowCount), null));
+                List.of(), DigestMap.EMPTY, Action.FINISH, report.selectReport(maxRowCount), null), new ScanTiming(route.context().environment().clock()));
     List<CompletableFuture<SourceOutput>> outputs = new ArrayList<>();
     outputs.add(
         CompletableFuture.completedFuture(

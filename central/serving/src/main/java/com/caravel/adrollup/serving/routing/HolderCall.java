@@ -74,17 +74,17 @@ final class HolderCall {
       TableInput input,
       List<ByteBuffer> deltas) {
     EventLoop loop = route.context().environment().loop();
-    round.addScan();
+    round.timing().addScan();
     long deltaBytes = deltas.stream().mapToLong(ByteBuffer::remaining).sum();
     return TableProtocol.SCAN_CODEC
         .encodeValue(
-            loop, WorkerPool.QUERY, new TableScan(round.request, input, deltas), deltaBytes)
+            loop, WorkerPool.QUERY, new TableScan(round.request(), input, deltas), deltaBytes)
         .thenCompose(
             payload -> new HolderCall(route, round, nodeNames, input.slot(), payload).startCall())
         .thenCompose(encoded -> SourceOutput.CODEC.decodeValue(loop, WorkerPool.QUERY, encoded))
         .thenApply(
             result -> {
-              round.recordAnswer();
+              round.timing().recordAnswer();
               route
                   .session()
                   .countResult(
@@ -197,8 +197,8 @@ final class HolderCall {
     } else {
       output.completeExceptionally(
           route.rejectDays(
-              Objects.requireNonNull(round.request.query().advertiser()),
-              round.request.parameters().spans(),
+              Objects.requireNonNull(round.request().query().advertiser()),
+              round.request().parameters().spans(),
               unconfirmedDays));
     }
   }
@@ -219,7 +219,7 @@ final class HolderCall {
     if (!output.isDone()
         && attempts.size() == 1
         && !remainingNodes.isEmpty()
-        && round.request.parameters().action() != Action.STORE
+        && round.request().parameters().action() != Action.STORE
         && needsHedge(attempts.getFirst(), remainingNodes.element())
         && route.session().tryAcquireHedge()) {
       startAttempt();
@@ -234,13 +234,13 @@ final class HolderCall {
     if (route.context().isSuspect(candidate)) {
       return false;
     }
-    ReportQuery query = round.request.query();
+    ReportQuery query = round.request().query();
     List<String> tieOrder =
         FlowKeys.isSimpleFlow(FlowKeys.getFlowKey(query))
             ? List.of(candidate, attempt.nodeName)
             : List.of(attempt.nodeName, candidate);
     return attempt.isSilent()
-        || (round.isLate()
+        || (round.timing().isLate()
             && route.context().queries().rankNodes(tieOrder, query).getFirst().equals(candidate));
   }
 }

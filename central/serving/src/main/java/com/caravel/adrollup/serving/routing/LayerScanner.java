@@ -111,8 +111,8 @@ final class LayerScanner {
   /** Returns {@code selection} of the groups of the slot at {@code index}. */
   @SuppressWarnings("ReferenceEquality") // Comparing by value would cost as much as encoding.
   CompletableFuture<PartialResult> fetchGroups(int index, GroupSelection selection) {
-    if (latestRound == null || latestRound.request.parameters().selection() != selection) {
-      latestRound = createRound(query, Action.SELECT, selection, null);
+    if (latestRound == null || latestRound.request().parameters().selection() != selection) {
+      latestRound = createRound(query, Action.SELECT, selection, null, startTiming());
       allowedPartitions = findAllowedPartitions(selection.scope());
     }
     return allowedPartitions.test(layer.getPartitionIndex(index))
@@ -120,6 +120,13 @@ final class LayerScanner {
         : CompletableFuture.completedFuture(
             PartialResult.createEmpty(selection.adaptQuery(query))
                 .withProfile(new PlanProfile(0, 0, true)));
+  }
+
+  /** Works like {@link #fetchGroups(int, GroupSelection)} in a round of different selections. */
+  CompletableFuture<PartialResult> fetchGroups(
+      int index, GroupSelection selection, ScanTiming timing) {
+    return scanSlot(createRound(query, Action.SELECT, selection, null, timing), index, List.of())
+        .thenApply(SourceOutput::groups);
   }
 
   /**
@@ -134,7 +141,7 @@ final class LayerScanner {
       GroupSelection selection,
       @Nullable Partitioner partitioner,
       List<Chunk> chunks) {
-    ScanRound round = createRound(scanQuery, action, selection, partitioner);
+    ScanRound round = createRound(scanQuery, action, selection, partitioner, startTiming());
     Map<Integer, List<Chunk>> chunksByPartition =
         chunks.stream().collect(Collectors.groupingBy(Chunk::partitionIndex));
     return IntStream.range(0, getSlotCount())
@@ -147,15 +154,20 @@ final class LayerScanner {
         .toList();
   }
 
+  ScanTiming startTiming() {
+    return new ScanTiming(route.context().environment().clock());
+  }
+
   private ScanRound createRound(
       ReportQuery scanQuery,
       Action action,
       GroupSelection selection,
-      @Nullable Partitioner partitioner) {
+      @Nullable Partitioner partitioner,
+      ScanTiming timing) {
     return new ScanRound(
-        route.context().environment().clock(),
         scanQuery,
-        new ScanParameters(layer.spans(), digestsByDay, action, selection, partitioner));
+        new ScanParameters(layer.spans(), digestsByDay, action, selection, partitioner),
+        timing);
   }
 
   private CompletableFuture<SourceOutput> scanSlot(ScanRound round, int index, List<Chunk> chunks) {

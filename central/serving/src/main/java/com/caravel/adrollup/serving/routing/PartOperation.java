@@ -22,6 +22,7 @@ import com.caravel.adrollup.serving.shard.TableSpan;
 import com.caravel.adrollup.store.StoreSnapshot;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ final class PartOperation extends ShardOperation<PartOperation.Parameters, Sourc
   private final GroupOperation groupOperation;
   private final SealIndex index;
   private final ChunkStore chunks;
+  private final RandomGenerator random;
 
   PartOperation(QueryService queries, SealIndex index, ChunkStore chunks) {
     super("uncovered_groups", Parameters.class, SourceOutput.CODEC);
@@ -46,6 +48,7 @@ final class PartOperation extends ShardOperation<PartOperation.Parameters, Sourc
     groupOperation = queries.getGroupOperation();
     this.index = index;
     this.chunks = chunks;
+    random = queries.getEnvironment().random();
   }
 
   @Override
@@ -85,7 +88,7 @@ final class PartOperation extends ShardOperation<PartOperation.Parameters, Sourc
                                     partitioner == null
                                         ? CompletableFuture.completedFuture(
                                             new SourceOutput(groups))
-                                        : chunks.storeGroups(
+                                        : chunks.storeGroups(random.nextLong(),
                                             groups, partitioner, cancellation, control)),
                     task.release()));
   }

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.serving.routing;
 
 import com.caravel.adrollup.engine.ShardEngine;
+import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.LongColumn;
 import com.caravel.adrollup.engine.result.PartialResult;
@@ -23,7 +24,6 @@ import com.caravel.adrollup.serving.routing.TableProtocol.ScanParameters;
 import com.caravel.adrollup.serving.scan.TableRead;
 import com.caravel.adrollup.serving.scan.TableScanner;
 import com.caravel.adrollup.transport.Futures;
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -45,7 +45,7 @@ record ScanExecution(
     Cancellation cancellation,
     JobControl control) {
   /** Runs the action of {@code parameters} on the tables and deltas. */
-  CompletableFuture<SourceOutput> scanTables(ScanParameters parameters, ChunkStore chunks) {
+  CompletableFuture<SourceOutput> scanTables(ScanParameters parameters, ChunkStore chunks, long outputId) {
     GroupSelection selection = parameters.selection();
     return switch (parameters.action()) {
       case SELECT -> selectGroups(selection).thenApply(SourceOutput::new);
@@ -53,7 +53,7 @@ record ScanExecution(
           selectGroups(selection)
               .thenCompose(
                   groups ->
-                      chunks.storeGroups(
+                      chunks.storeGroups(outputId,
                           groups,
                           Objects.requireNonNull(parameters.partitioner()),
                           cancellation,
@@ -140,7 +140,7 @@ record ScanExecution(
         hashes,
         row ->
             isText
-                ? Hashing.wyhashFinal4().hashBytesToLong(groups.getTextKey(0, row))
+                ? GroupHash.hashTextToLong(groups.getTextKey(0, row))
                 : groups.getLongKey(0, row));
     return groups.withKeys(List.of(new LongColumn(hashes))).withSums(List.of(), groups::getSums);
   }

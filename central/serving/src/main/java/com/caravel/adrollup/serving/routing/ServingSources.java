@@ -11,7 +11,9 @@ import com.caravel.adrollup.serving.shard.DigestMap;
 import com.caravel.adrollup.serving.shard.TableSpan;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +38,7 @@ final class ServingSources implements GroupSources {
   private final boolean hasLocalSource;
   private final List<Function<GroupSelection, CompletableFuture<PartialResult>>> sources =
       new ArrayList<>();
+  private final Map<Integer, DisjointSlots> disjointSlotsBySource = new HashMap<>();
   private final GroupExchange exchange;
 
   /** The shards' work in their first call, until a result has reported it. */
@@ -80,6 +83,13 @@ final class ServingSources implements GroupSources {
   }
 
   @Override
+  public Optional<CompletableFuture<PartialResult>> lookUpGroups(
+      int sourceIndex, Subquery subquery, PartialResult candidates) {
+    return Optional.ofNullable(disjointSlotsBySource.get(sourceIndex))
+        .map(slots -> slots.lookUpGroups(subquery, candidates));
+  }
+
+  @Override
   public int getMaxPartCount(ReportQuery subquery) {
     return Math.min(shards.getKeptCount(), route.session().getMaxPartCount(subquery))
         + (hasLocalSource ? 1 : 0)
@@ -89,12 +99,8 @@ final class ServingSources implements GroupSources {
   }
 
   @Override
-  public boolean hasDisjointGroups() {
-    LayerScanner primary = layers.getFirst();
-    return shards.getKeptCount() == 0
-        && layers.size() == 1
-        && primary.layer.hasDisjointGroups(plan.query)
-        && sources.size() == primary.getSlotCount();
+  public boolean isOnOneNode() {
+    return sources.size() == 1 && !layers.getFirst().layer.isPartitioned();
   }
 
   @Override
@@ -145,10 +151,10 @@ final class ServingSources implements GroupSources {
   }
 
   private void addSlots(LayerScanner scanner) {
-    if (scanner.layer.isPartitioned()
-        && scanner.layer.hasDisjointGroups(plan.query)
-        && plan.isSimple) {
-      sources.add(new DisjointSlots(route, scanner, plan.query)::fetchUnion);
+    if (scanner.layer.isPartitioned() && scanner.layer.hasDisjointGroups(plan.query)) {
+      DisjointSlots slots = new DisjointSlots(route, scanner, plan.query, plan.isSimple);
+      disjointSlotsBySource.put(sources.size(), slots);
+      sources.add(slots::fetchGroups);
       return;
     }
     for (int index = 0; index < scanner.getSlotCount(); index++) {

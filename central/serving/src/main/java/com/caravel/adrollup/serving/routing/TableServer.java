@@ -47,8 +47,13 @@ final class TableServer {
   private static final long MIN_LINGER_MS = 100;
 
   private static final class RunningScan {
+    final ScanId id;
     final Cancellation cancellation = new Cancellation();
     Timer leaseTimer = () -> {};
+
+    RunningScan(ScanId id) {
+      this.id = id;
+    }
   }
 
   private final NodeEnvironment environment;
@@ -87,6 +92,8 @@ final class TableServer {
         (_, request) -> {
           Optional.ofNullable(scansById.get(request.body()))
               .ifPresent(scan -> scan.cancellation.cancel());
+          // The scan may have ended, with a response that its coordinator will ignore.
+          chunks.removeOutput(request.body().value());
           return CompletableFuture.completedFuture(Empty.MESSAGE);
         });
   }
@@ -110,12 +117,12 @@ final class TableServer {
   private CompletableFuture<Message<ScanResponse>> serveScan(Message<ScanId> message) {
     environment.checkDiskNotStalled();
     EventLoop loop = environment.loop();
-    RunningScan running = new RunningScan();
+    RunningScan running = new RunningScan(message.body());
     scansById.put(message.body(), running);
     renewLease(running);
     return TableProtocol.SCAN_CODEC
         .decodeValue(loop, WorkerPool.QUERY, message.payload())
-        .thenCompose(scan -> confirmAndRun(scan, running.cancellation))
+        .thenCompose(scan -> confirmAndRun(scan, running))
         .whenComplete(
             (response, failure) -> {
               // A scan counts as running while its response may be on its way.
@@ -139,8 +146,7 @@ final class TableServer {
   }
 
   /** Reads no table unless each has the digest that the shards have left to it. */
-  private CompletableFuture<Message<ScanResponse>> confirmAndRun(
-      TableScan scan, Cancellation cancellation) {
+  private CompletableFuture<Message<ScanResponse>> confirmAndRun(TableScan scan, RunningScan running) {
     ScanParameters parameters = scan.request().parameters();
     TableSlot slot = scan.input().slot();
     long advertiser = Objects.requireNonNull(scan.request().query().advertiser());
@@ -163,7 +169,7 @@ final class TableServer {
     tables.forEach(store::recordRead);
     scanCount += tables.isEmpty() ? 0 : 1;
     return chunks
-        .consumeChunks(scan.input().chunks(), parts -> runScan(scan, tables, parts, cancellation))
+        .consumeChunks(scan.input().chunks(), parts -> runScan(scan, tables, parts, running))
         .thenCompose(
             output ->
                 SourceOutput.CODEC.encodeValue(
@@ -177,8 +183,7 @@ final class TableServer {
   private CompletableFuture<SourceOutput> runScan(
       TableScan scan,
       List<StoredTable> tables,
-      List<PartialResult> fetchedParts,
-      Cancellation cancellation) {
+      List<PartialResult> fetchedParts, RunningScan running) {
     ReportQuery query = scan.request().query();
     ScanParameters parameters = scan.request().parameters();
     return Futures.collectAll(
@@ -199,12 +204,10 @@ final class TableServer {
                               scanner,
                               query,
                               tables,
-                              Stream.concat(deltas.stream(), fetchedParts.stream()).toList(),
-                              cancellation,
-                              control);
+                              Stream.concat(deltas.stream(), fetchedParts.stream()).toList(), running.cancellation, control);
                       return scan.input().slot() == null
                           ? execution.mergeDeltas(parameters.selection())
-                          : execution.scanTables(parameters, chunks);
+                          : execution.scanTables(parameters, chunks, running.id.value());
                     }));
   }
 

@@ -124,6 +124,6 @@ final class TableWarmup {
             deltas,
             new Cancellation(),
             Priority.LOW)
-        .scanTables(request.parameters(), context.chunks());
+        .scanTables(request.parameters(), context.chunks(), 0);
   }
 }
