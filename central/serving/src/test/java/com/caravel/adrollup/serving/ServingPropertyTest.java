@@ -71,6 +71,7 @@ class ServingPropertyTest {
     cluster.waitForTables();
     QueryGenerator queries = createQueries(random);
     int servedCount = 0;
+    int multiAdvertiserCount = 0;
     for (int step = 0; step < STEP_COUNT; step++) {
       for (int index = 0; index < QUERIES_PER_STEP; index++) {
         ObjectNode request = createRequest(queries, index, random);
@@ -82,11 +83,13 @@ class ServingPropertyTest {
           var _ = cluster.checkRequest(pickElement(cluster.listRunningNodes(), random), request);
         }
       }
+      multiAdvertiserCount += checkMultiAdvertiserReports(cluster, queries, random);
       disturbTables(cluster, random);
       cluster.simulation.runFor(random.nextLong(6 * ServingCluster.ROUND_MS));
     }
     cluster.simulation.runFor(ServingCluster.ROUND_MS);
     assertThat(cluster.sumStatuses(status -> status.routing().outputCount())).isZero();
+    assertThat(multiAdvertiserCount).isPositive();
     assertThat(servedCount).isGreaterThan(STEP_COUNT * QUERIES_PER_STEP / 4);
   }
 
@@ -102,6 +105,31 @@ class ServingPropertyTest {
   static ObjectNode createRequest(QueryGenerator queries, int index, RandomGenerator random) {
     QueryClass queryClass = index % 4 == 0 ? QueryClass.DASHBOARD : QueryClass.AD_HOC;
     return varyRequest(queries.getQuery(random.nextInt(1 << 30), queryClass).request(), random);
+  }
+
+  /** Checks a report of all advertisers and one of two, and returns how many read tables. */
+  private static int checkMultiAdvertiserReports(
+      ServingCluster cluster, QueryGenerator queries, RandomGenerator random) {
+    int servedCount = 0;
+    for (boolean listsAdvertisers : List.of(false, true)) {
+      ObjectNode request =
+          queries.getQuery(random.nextInt(1 << 30), QueryClass.DASHBOARD).request();
+      request.remove("advertiser");
+      if (listsAdvertisers) {
+        request
+            .putArray("advertiser")
+            .add(CATALOG.getAdvertiserId(0))
+            .add(CATALOG.getAdvertiserId(2));
+      }
+      if (random.nextBoolean()) {
+        request.putArray("group_by").add("advertiser");
+      }
+      JsonNode answer =
+          cluster.checkRequest(
+              pickElement(cluster.listRunningNodes(), random), varyRequest(request, random));
+      servedCount += ServingCluster.countServingRows(answer) > 0 ? 1 : 0;
+    }
+    return servedCount;
   }
 
   /** With {@code sharesValues}, publishers share placements, and campaigns share creatives. */

@@ -29,8 +29,8 @@ public interface ShardFetcher {
   }
 
   /**
-   * Works like fetching {@link Subquery#selectLookup} of {@code candidates}, if the shard can divide
-   * them among its own sources. Called on the event loop.
+   * Works like fetching {@link Subquery#selectLookup} of {@code candidates}, if the shard can
+   * divide them among its own sources. Called on the event loop.
    */
   default Optional<CompletableFuture<PartialResult>> lookUpGroups(
       int shardIndex, Subquery subquery, PartialResult candidates) {

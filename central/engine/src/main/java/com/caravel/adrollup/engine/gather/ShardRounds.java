@@ -67,8 +67,7 @@ final class ShardRounds {
       List<Integer> shardIndexes, Function<Integer, CompletableFuture<PartialResult>> call) {
     return CompletableFuture.completedFuture(shardIndexes)
         .thenComposeAsync(
-            _ -> Futures.collectAll(shardIndexes.stream().map(call).toList()),
-            limits.loop())
+            _ -> Futures.collectAll(shardIndexes.stream().map(call).toList()), limits.loop())
         .thenApply(this::recordResults);
   }
 

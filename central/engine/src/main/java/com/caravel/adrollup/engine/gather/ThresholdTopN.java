@@ -67,7 +67,8 @@ record ThresholdTopN(Subquery subquery, ShardRounds rounds) {
     if (!first.descending() || !report.isTruncated()) {
       return MAX_GROWTH_FACTOR;
     }
-    double lastScore = OmittedGroupBounds.getScore(report, report.getRowCount() - 1, first).doubleValue();
+    double lastScore =
+        OmittedGroupBounds.getScore(report, report.getRowCount() - 1, first).doubleValue();
     double ratio =
         new OmittedGroupBounds(subquery.query(), results, rounds).findMaxScore(first).doubleValue()
             / lastScore;

@@ -147,11 +147,19 @@ public record GroupSelection(
             .changeQuery(builder -> builder.orderBy(List.of()).limit(ReportQuery.NO_LIMIT))
             .query();
     return new GroupSelection(
-        Kind.UNORDERED, maxRowCount, hashStart, hashEnd, hashes, QueryShape.of(unordered), scope, null);
+        Kind.UNORDERED,
+        maxRowCount,
+        hashStart,
+        hashEnd,
+        hashes,
+        QueryShape.of(unordered),
+        scope,
+        null);
   }
 
   public GroupSelection withMaxRowCount(int newMaxRowCount) {
-    return new GroupSelection(kind, newMaxRowCount, hashStart, hashEnd, hashes, shape, scope, ranking);
+    return new GroupSelection(
+        kind, newMaxRowCount, hashStart, hashEnd, hashes, shape, scope, ranking);
   }
 
   public GroupSelection withShapeOf(ReportQuery query) {

@@ -98,7 +98,9 @@ public final class ChunkStore {
     return sentChunkCount;
   }
 
-  /** Divides and keeps {@code groups} under a random {@code outputId}, at most until cancellation. */
+  /**
+   * Divides and keeps {@code groups} under a random {@code outputId}, at most until cancellation.
+   */
   public CompletableFuture<SourceOutput> storeGroups(
       long outputId,
       PartialResult groups,

@@ -11,7 +11,9 @@ import com.caravel.adrollup.store.SavedRange;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
@@ -149,6 +151,29 @@ public final class DayLayout {
             ? Math.ceilDiv(partitionCount, PARTITIONS_PER_SUMMARY_PARTITION)
             : partitionCount,
         fitsSummary);
+  }
+
+  /**
+   * Returns the buckets and summaries of a sealed day, which together have each of its events once.
+   * Each has the sum of the digests in its table's manifest, unless that lacks a purged advertiser.
+   */
+  public Map<TableSlot, RowDigest> getDigestsBySummarySlot() {
+    Map<TableSlot, RowDigest> digestsBySlot = new LinkedHashMap<>();
+    IntStream.range(0, TableSlot.BUCKET_COUNT)
+        .filter(this::hasBucket)
+        .forEach(bucket -> digestsBySlot.put(TableSlot.ofBucket(bucket), getBucketDigest(bucket)));
+    largeAdvertisers.forEachDigest(
+        (advertiser, digest) ->
+            listSlots(advertiser, /* fitsSummary= */ true)
+                .forEach(slot -> digestsBySlot.put(slot, digest)));
+    return digestsBySlot;
+  }
+
+  /** Returns the sum of the digests of the seals from which this layout follows. */
+  public RowDigest sumSealDigests() {
+    return inputs.sealsByShard().values().stream()
+        .map(Seal::digest)
+        .reduce(RowDigest.EMPTY, RowDigest::plus);
   }
 
   /**

@@ -48,7 +48,8 @@ record DisjointSlots(ReportRoute route, LayerScanner scanner, ReportQuery query,
                 throw ResultFinisher.createTooLargeError(selection.maxRowCount());
               }
               return route.runTask(
-                  groups.getRowCount(), () -> ResultFinisher.sortRows(report, groups, report.limit()));
+                  groups.getRowCount(),
+                  () -> ResultFinisher.sortRows(report, groups, report.limit()));
             });
   }
 
@@ -106,7 +107,8 @@ record DisjointSlots(ReportRoute route, LayerScanner scanner, ReportQuery query,
                         union ->
                             parts.stream().noneMatch(part -> mayHaveMore(report, part, union))
                                 ? CompletableFuture.completedFuture(union)
-                                : fetchAgain(parts, selection, part -> mayHaveMore(report, part, union))
+                                : fetchAgain(
+                                        parts, selection, part -> mayHaveMore(report, part, union))
                                     .thenCompose(longer -> joinReports(report, longer))));
   }
 
@@ -132,7 +134,8 @@ record DisjointSlots(ReportRoute route, LayerScanner scanner, ReportQuery query,
   /** Returns all groups of {@code parts}, or none and a lower bound of their number. */
   private CompletableFuture<PartialResult> joinGroups(List<PartialResult> parts, int maxRowCount) {
     long groupCount = countGroups(parts);
-    boolean fits = groupCount <= maxRowCount && parts.stream().noneMatch(PartialResult::isTruncated);
+    boolean fits =
+        groupCount <= maxRowCount && parts.stream().noneMatch(PartialResult::isTruncated);
     return route.runTask(
         fits ? groupCount : 0,
         () ->

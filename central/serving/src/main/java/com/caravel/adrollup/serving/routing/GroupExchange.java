@@ -289,25 +289,30 @@ final class GroupExchange {
   private CompletableFuture<SourceOutput> storeLocalGroups(
       GroupSelection range, Partitioner partitioner) {
     ClusterSession session = route.session();
-    return route
-        .runTask(
-            shards.localGroups.getRowCount(),
-            () -> range.filterGroups(plan.query, shards.localGroups))
+    return new LocalSource(route, plan.query, shards.localGroups)
+        .fetchGroups(range)
         .thenCompose(
             groups ->
                 route
                     .context()
                     .chunks()
-                    .storeGroups(route.context().environment().random().nextLong(), groups, partitioner, session.getCancellation(), session::getMergePriority));
+                    .storeGroups(
+                        route.context().environment().random().nextLong(),
+                        groups,
+                        partitioner,
+                        session.getCancellation(),
+                        session::getMergePriority));
   }
 
   /** Merges each partition of {@code chunks} on the next of {@code nodeNames}. */
   private List<CompletableFuture<SourceOutput>> mergeChunks(
       Subquery report, int maxRowCount, List<Chunk> chunks, List<String> nodeNames) {
     ScanRound round =
-        new ScanRound(plan.query,
+        new ScanRound(
+            plan.query,
             new ScanParameters(
-                List.of(), DigestMap.EMPTY, Action.FINISH, report.selectReport(maxRowCount), null), new ScanTiming(route.context().environment().clock()));
+                List.of(), DigestMap.EMPTY, Action.FINISH, report.selectReport(maxRowCount), null),
+            new ScanTiming(route.context().environment().clock()));
     List<CompletableFuture<SourceOutput>> outputs = new ArrayList<>();
     outputs.add(
         CompletableFuture.completedFuture(

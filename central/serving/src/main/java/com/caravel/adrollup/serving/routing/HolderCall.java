@@ -197,7 +197,7 @@ final class HolderCall {
     } else {
       output.completeExceptionally(
           route.rejectDays(
-              Objects.requireNonNull(round.request().query().advertiser()),
+              TablePlan.getAdvertiser(round.request().query()),
               round.request().parameters().spans(),
               unconfirmedDays));
     }

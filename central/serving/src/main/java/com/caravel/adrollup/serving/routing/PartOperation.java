@@ -88,8 +88,12 @@ final class PartOperation extends ShardOperation<PartOperation.Parameters, Sourc
                                     partitioner == null
                                         ? CompletableFuture.completedFuture(
                                             new SourceOutput(groups))
-                                        : chunks.storeGroups(random.nextLong(),
-                                            groups, partitioner, cancellation, control)),
+                                        : chunks.storeGroups(
+                                            random.nextLong(),
+                                            groups,
+                                            partitioner,
+                                            cancellation,
+                                            control)),
                     task.release()));
   }
 

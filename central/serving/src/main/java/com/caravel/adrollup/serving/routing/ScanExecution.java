@@ -28,7 +28,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -40,12 +42,14 @@ record ScanExecution(
     ShardEngine engine,
     TableScanner scanner,
     ReportQuery query,
+    Set<Long> purgedAdvertisers,
     List<StoredTable> tables,
     List<PartialResult> deltas,
     Cancellation cancellation,
     JobControl control) {
   /** Runs the action of {@code parameters} on the tables and deltas. */
-  CompletableFuture<SourceOutput> scanTables(ScanParameters parameters, ChunkStore chunks, long outputId) {
+  CompletableFuture<SourceOutput> scanTables(
+      ScanParameters parameters, ChunkStore chunks, long outputId) {
     GroupSelection selection = parameters.selection();
     return switch (parameters.action()) {
       case SELECT -> selectGroups(selection).thenApply(SourceOutput::new);
@@ -53,7 +57,8 @@ record ScanExecution(
           selectGroups(selection)
               .thenCompose(
                   groups ->
-                      chunks.storeGroups(outputId,
+                      chunks.storeGroups(
+                          outputId,
                           groups,
                           Objects.requireNonNull(parameters.partitioner()),
                           cancellation,
@@ -113,12 +118,13 @@ record ScanExecution(
 
   /** Runs on a worker. */
   private CompletableFuture<PartialResult> computeGroups(GroupSelection selection, Job job) {
-    long advertiser = Objects.requireNonNull(query.advertiser());
+    Long advertiser = query.advertiser();
+    LongPredicate advertisers =
+        advertiser == null ? id -> !purgedAdvertisers.contains(id) : id -> id == advertiser;
     List<TableRead> reads = new ArrayList<>();
     return Futures.invokeSafely(
             () -> {
-              tables.forEach(
-                  table -> reads.add(new TableRead(table.acquire(), id -> id == advertiser)));
+              tables.forEach(table -> reads.add(new TableRead(table.acquire(), advertisers)));
               return scanner
                   .computeGroups(query, selection, reads, deltas, job)
                   .thenApply(

@@ -1,18 +1,13 @@
 package com.caravel.adrollup.serving.routing;
 
-import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.report.GroupSources;
 import com.caravel.adrollup.query.report.SourcePlanner;
 import com.caravel.adrollup.query.session.ClusterSession;
-import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.serving.placement.ServingSettings;
 import com.caravel.adrollup.serving.scan.TableEngine;
-import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -32,17 +27,19 @@ final class ServingPlanner implements SourcePlanner {
 
   @Override
   public CompletableFuture<GroupSources> planSources(ReportQuery query, ClusterSession session) {
-    return (mayReadTables(query)
-            ? new TableLocator(context, query, exclusions).findLayers()
-            : CompletableFuture.completedFuture(List.<TableLayer>of()))
-        .thenCompose(
-            layers ->
-                layers.isEmpty()
-                    ? CompletableFuture.completedFuture(
-                        context.queries().getGroupOperation().createShardSources(query, session))
-                    : confirmPlan(
-                        new TablePlan(query, layers),
-                        new ReportRoute(context, session, exclusions)));
+    ReportRoute route = new ReportRoute(context, session, exclusions);
+    CompletableFuture<Optional<GroupSources>> sources =
+        CompletableFuture.completedFuture(Optional.empty());
+    if (mayReadTables(query)) {
+      sources =
+          query.advertiser() == null
+              ? new MultiAdvertiserPlan(route, query).fetchSources()
+              : planAdvertiser(query, route);
+    }
+    return sources.thenApply(
+        found ->
+            found.orElseGet(
+                () -> context.queries().getGroupOperation().createShardSources(query, session)));
   }
 
   private boolean mayReadTables(ReportQuery query) {
@@ -50,47 +47,25 @@ final class ServingPlanner implements SourcePlanner {
     return ServingSettings.areTablesEnabled(context.environment().topology())
         && !exclusions.allTables
         && exclusions.restartCount < MAX_TABLE_ATTEMPTS
-        && query.advertiser() != null
+        && (query.advertiser() != null || MultiAdvertiserPlan.supportsQuery(query))
         && !query.usesDeclaredFields()
         && range.fromMs() < range.toMs()
         && TableEngine.supportsQuery(query);
   }
 
   /** No holder is called before every shard's snapshot has said what it leaves to the tables. */
-  private CompletableFuture<GroupSources> confirmPlan(TablePlan plan, ReportRoute route) {
-    ShardRequest<ConfirmOperation.Parameters> request =
-        plan.createFirstRequest(
-            context.getLimits(), context.getMaxDeltaRowCount(), route.session().getShardCount());
-    return route
-        .session()
-        .callAllTargets(context.confirmOperation(), request)
+  private CompletableFuture<Optional<GroupSources>> planAdvertiser(
+      ReportQuery query, ReportRoute route) {
+    return new TableLocator(context, query, exclusions)
+        .findLayers()
         .thenCompose(
-            confirmations -> {
-              checkConfirmations(plan, route, confirmations);
-              return route.runTask(
-                  confirmations.stream().mapToLong(Confirmation::countRows).sum(),
-                  () -> new ServingSources(route, plan, request.parameters(), confirmations));
+            layers -> {
+              if (layers.isEmpty()) {
+                return CompletableFuture.completedFuture(Optional.empty());
+              }
+              TablePlan plan = new TablePlan(query, layers);
+              return ShardParts.fetchParts(
+                  route, plan, shards -> Optional.of(new ServingSources(route, plan, shards)));
             });
-  }
-
-  private void checkConfirmations(TablePlan plan, ReportRoute route, List<Confirmation> parts) {
-    Set<Long> unconfirmedDays = new TreeSet<>();
-    Set<Long> overflowedDays = new TreeSet<>();
-    for (Confirmation part : parts) {
-      unconfirmedDays.addAll(part.digests().unconfirmedDays());
-      if (part.deltas().stream().anyMatch(PartialResult::isTruncated)) {
-        overflowedDays.addAll(part.digests().changedDays());
-      }
-    }
-    if (!unconfirmedDays.isEmpty()) {
-      throw route.rejectDays(
-          Objects.requireNonNull(plan.query.advertiser()),
-          plan.listSpansByLayer().stream().flatMap(List::stream).toList(),
-          unconfirmedDays);
-    }
-    if (!overflowedDays.isEmpty()) {
-      exclusions.days.addAll(overflowedDays);
-      throw route.restartReport("a delta has too many groups");
-    }
   }
 }

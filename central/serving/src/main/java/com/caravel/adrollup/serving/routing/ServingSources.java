@@ -44,21 +44,12 @@ final class ServingSources implements GroupSources {
   /** The shards' work in their first call, until a result has reported it. */
   private ScanStats unreportedStats;
 
-  ServingSources(
-      ReportRoute route,
-      TablePlan plan,
-      ConfirmOperation.Parameters parameters,
-      List<Confirmation> confirmations) {
+  ServingSources(ReportRoute route, TablePlan plan, ShardParts shards) {
     this.route = route;
     this.plan = plan;
-    Confirmation sum =
-        Confirmation.sumConfirmations(
-            confirmations.stream()
-                .map(part -> part.groups().isTruncated() ? part.removeGroups() : part)
-                .toList());
-    unreportedStats = ScanStats.sumStats(sum.deltas()).plus(sum.groups().getStats());
-    shards = new ShardParts(route, plan, parameters, confirmations, sum.groups());
-    addLayers(sum);
+    this.shards = shards;
+    unreportedStats = shards.getFirstStats();
+    addLayers(shards.sum);
     boolean isDisjoint = layers.getFirst().layer.hasDisjointGroups(plan.query);
     hasLocalSource = !isDisjoint && shards.localGroups.getRowCount() > 0;
     for (int index = 0; index < shards.getKeptCount(); index++) {
@@ -66,7 +57,7 @@ final class ServingSources implements GroupSources {
       sources.add(selection -> shards.fetchGroups(keptIndex, selection));
     }
     if (hasLocalSource) {
-      sources.add(this::selectLocalGroups);
+      sources.add(new LocalSource(route, plan.query, shards.localGroups)::fetchGroups);
     }
     layers.forEach(this::addSlots);
     exchange = new GroupExchange(route, plan, shards, layers, hasLocalSource);
@@ -161,12 +152,6 @@ final class ServingSources implements GroupSources {
       int slotIndex = index;
       sources.add(selection -> scanner.fetchGroups(slotIndex, selection));
     }
-  }
-
-  private CompletableFuture<PartialResult> selectLocalGroups(GroupSelection selection) {
-    return route.runTask(
-        shards.localGroups.getRowCount(),
-        () -> selection.filterGroups(plan.query, shards.localGroups));
   }
 
   private PartialResult addUnreportedStats(PartialResult groups) {

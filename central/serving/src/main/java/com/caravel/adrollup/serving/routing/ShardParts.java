@@ -12,7 +12,10 @@ import com.caravel.adrollup.serving.exchange.Partitioner;
 import com.caravel.adrollup.serving.exchange.SourceOutput;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * Create it on any thread, and use it on the event loop.
  */
 final class ShardParts {
+  /** The sums of all targets' digests, deltas and statistics. */
+  final Confirmation sum;
+
   /** The sum of the complete targets' groups, with the keys of the plan's query. */
   final PartialResult localGroups;
 
@@ -35,13 +41,17 @@ final class ShardParts {
   private final List<PartialResult> firstResults = new ArrayList<>();
   private @Nullable ShardRequest<PartOperation.Parameters> latestRequest;
 
-  /** Creates the parts of {@code confirmations}, whose complete groups add up to {@code sum}. */
-  ShardParts(
+  private ShardParts(
       ReportRoute route,
       TablePlan plan,
       ConfirmOperation.Parameters parameters,
-      List<Confirmation> confirmations,
-      PartialResult sum) {
+      List<Confirmation> confirmations) {
+    sum =
+        Confirmation.sumConfirmations(
+            confirmations.stream()
+                .map(part -> part.groups().isTruncated() ? part.removeGroups() : part)
+                .toList());
+    PartialResult groups = sum.groups();
     this.route = route;
     this.plan = plan;
     firstSelection = parameters.selection();
@@ -51,16 +61,42 @@ final class ShardParts {
         firstResults.add(confirmations.get(target).groups().withStats(ScanStats.NONE));
       }
     }
-    // No later round divides these groups, so only the signs of their sums matter.
-    PlanProfile profile = new PlanProfile(sum.getRowCount(), 0, !sum.hasNegativeSums());
     boolean isKeyed = parameters.keyCount() == plan.keyedQuery.groupBy().size();
-    keyedGroups = isKeyed || sum.getRowCount() == 0 ? sum.withProfile(profile) : null;
+    keyedGroups = isKeyed || groups.getRowCount() == 0 ? LocalSource.describeGroups(groups) : null;
     localGroups =
-        (parameters.keyCount() == plan.query.groupBy().size()
-                ? sum
-                : ResultMerger.regroupRows(sum, plan.keyedQuery, plan.query))
-            .withProfile(profile)
-            .withStats(ScanStats.NONE);
+        LocalSource.describeGroups(
+            parameters.keyCount() == plan.query.groupBy().size()
+                ? groups
+                : ResultMerger.regroupRows(groups, plan.keyedQuery, plan.query));
+  }
+
+  /**
+   * Makes the first call to every target, and applies {@code consumer} to their parts on any
+   * thread. The report starts again if a shard cannot leave the plan's spans to the tables.
+   */
+  static <T> CompletableFuture<T> fetchParts(
+      ReportRoute route, TablePlan plan, Function<ShardParts, T> consumer) {
+    RoutingContext context = route.context();
+    ShardRequest<ConfirmOperation.Parameters> request =
+        plan.createFirstRequest(
+            context.getLimits(), context.getMaxDeltaRowCount(), route.session().getShardCount());
+    return route
+        .session()
+        .callAllTargets(context.confirmOperation(), request)
+        .thenCompose(
+            confirmations -> {
+              checkConfirmations(route, plan, confirmations);
+              return route.runTask(
+                  confirmations.stream().mapToLong(Confirmation::countRows).sum(),
+                  () ->
+                      consumer.apply(
+                          new ShardParts(route, plan, request.parameters(), confirmations)));
+            });
+  }
+
+  /** Returns the work of the first calls. */
+  ScanStats getFirstStats() {
+    return ScanStats.sumStats(sum.deltas()).plus(sum.groups().getStats());
   }
 
   int getKeptCount() {
@@ -120,5 +156,27 @@ final class ShardParts {
     return route
         .session()
         .callTarget(keptTargets.get(index), route.context().partOperation(), request);
+  }
+
+  private static void checkConfirmations(
+      ReportRoute route, TablePlan plan, List<Confirmation> parts) {
+    Set<Long> unconfirmedDays = new TreeSet<>();
+    Set<Long> overflowedDays = new TreeSet<>();
+    for (Confirmation part : parts) {
+      unconfirmedDays.addAll(part.digests().unconfirmedDays());
+      if (part.deltas().stream().anyMatch(PartialResult::isTruncated)) {
+        overflowedDays.addAll(part.digests().changedDays());
+      }
+    }
+    if (!unconfirmedDays.isEmpty()) {
+      throw route.rejectDays(
+          TablePlan.getAdvertiser(plan.query),
+          plan.listSpansByLayer().stream().flatMap(List::stream).toList(),
+          unconfirmedDays);
+    }
+    if (!overflowedDays.isEmpty()) {
+      route.exclusions().days.addAll(overflowedDays);
+      throw route.restartReport("a delta has too many groups");
+    }
   }
 }

@@ -25,8 +25,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One snapshot's rows of a query of one advertiser that the tables of some spans lack. Its
- * <i>ordinary</i> rows are real events: all of the other times, and the spans' added rows.
+ * One snapshot's rows of a query that the tables of some spans lack. Its <i>ordinary</i> rows are
+ * real events: all of the other times, and the spans' added rows.
  */
 record ShardRows(
     ShardEngine engine,
@@ -45,7 +45,7 @@ record ShardRows(
                         UncoveredRows.selectRows(
                             index,
                             snapshot,
-                            Objects.requireNonNull(query.advertiser()),
+                            TablePlan.getAdvertiser(query),
                             TablePlan.getWholeCells(query),
                             spans,
                             stripe))

@@ -39,6 +39,9 @@ record TableLayer(List<Holding> holdings, List<TableSpan> spans) {
    * partition key, as a placement does with its publisher. Nothing guarantees that.
    */
   Optional<DimensionKey> findDependentKey(ReportQuery query) {
+    if (!isPartitioned()) {
+      return Optional.empty();
+    }
     Dimension partitioned = getPartitionKey().dimension();
     return query.getGroupDimensions().stream()
         .filter(

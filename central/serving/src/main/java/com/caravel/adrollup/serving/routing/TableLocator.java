@@ -12,7 +12,6 @@ import com.caravel.adrollup.serving.shard.TableSpan;
 import com.caravel.adrollup.serving.table.TablePartition;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -44,16 +43,14 @@ final class TableLocator {
   private final RoutingContext context;
   private final ReportQuery query;
   private final long advertiser;
-  private final Exclusions exclusions;
   private final List<List<Search>> searchesByLayer = new ArrayList<>();
-  private final Map<String, Integer> preferenceCountsByNode = new HashMap<>();
 
   /** Creates a locator for the whole quarter hours of one advertiser's {@code query}. */
   TableLocator(RoutingContext context, ReportQuery query, Exclusions exclusions) {
     this.context = context;
     this.query = query;
-    this.exclusions = exclusions;
     advertiser = Objects.requireNonNull(query.advertiser());
+    HolderRanker ranker = new HolderRanker(context, query, exclusions);
     boolean fitsSummary = TableSlot.fitsSummary(query);
     TimeRange range = TablePlan.getWholeCells(query);
     Map<List<TableSlot>, SortedSet<Long>> daysBySlots = new LinkedHashMap<>();
@@ -70,7 +67,7 @@ final class TableLocator {
         (slots, days) ->
             searchesByLayer.add(
                 selectSlots(slots).stream()
-                    .map(slot -> new Search(slot, rankHolders(slot), days))
+                    .map(slot -> new Search(slot, ranker.rankHolders(slot), days))
                     .toList()));
   }
 
@@ -146,29 +143,6 @@ final class TableLocator {
       }
     }
     return slots;
-  }
-
-  /**
-   * Orders the usable holders. An advertiser keeps to one copy, so that only one page cache needs
-   * its rows; but a summary's reports are too many for one node. Partitions avoid sharing a node.
-   */
-  private List<String> rankHolders(TableSlot slot) {
-    List<String> holders = new ArrayList<>(context.catalog().getPlacement().listHolders(slot));
-    Collections.rotate(
-        holders,
-        slot.isSummary()
-            ? context.environment().random().nextInt()
-            : GroupHash.hashLong(advertiser) / TableSlot.BUCKET_COUNT);
-    holders.removeAll(exclusions.nodes);
-    holders.sort(
-        Comparator.comparingInt(
-            name -> slot.partitionCount() == 1 ? 0 : preferenceCountsByNode.getOrDefault(name, 0)));
-    List<String> ranked = new ArrayList<>(context.queries().rankNodes(holders, query));
-    ranked.sort(Comparator.comparing(context::isSuspect));
-    if (!ranked.isEmpty()) {
-      preferenceCountsByNode.merge(ranked.getFirst(), 1, Integer::sum);
-    }
-    return ranked;
   }
 
   private boolean hasCompleteHolder(Search search) {

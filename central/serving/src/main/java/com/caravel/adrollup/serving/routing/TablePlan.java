@@ -14,6 +14,7 @@ import com.caravel.adrollup.serving.shard.TableSpan;
 import com.caravel.adrollup.serving.table.TableSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -45,6 +46,11 @@ final class TablePlan {
         .ifPresent(layer -> keys.add(layer.getPartitionKey()));
     keyedQuery =
         keys.size() == query.groupBy().size() ? query : query.toBuilder().groupBy(keys).build();
+  }
+
+  /** Returns the advertiser of {@code query}, or {@link TableSlot#ALL_ADVERTISERS}. */
+  static long getAdvertiser(ReportQuery query) {
+    return Objects.requireNonNullElse(query.advertiser(), TableSlot.ALL_ADVERTISERS);
   }
 
   /** Returns the whole quarter hours of {@code query}, which may be an inverted range. */
@@ -88,7 +94,7 @@ final class TablePlan {
         keyCount = keyedQuery.groupBy().size();
       }
       selection = all.selectAllGroups(maxRowCount, List.of());
-      if (!isSimple || !TableSlot.fitsSummary(query)) {
+      if (query.advertiser() != null && (!isSimple || !TableSlot.fitsSummary(query))) {
         selection = selection.toProbe();
       }
     }

@@ -4,6 +4,7 @@ import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.report.GroupOperation;
 import com.caravel.adrollup.serving.exchange.ChunkStore;
@@ -11,6 +12,7 @@ import com.caravel.adrollup.serving.exchange.SourceOutput;
 import com.caravel.adrollup.serving.lifecycle.DayCoverage;
 import com.caravel.adrollup.serving.lifecycle.StoredTable;
 import com.caravel.adrollup.serving.lifecycle.TableStore;
+import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.serving.routing.TableProtocol.LookupRequest;
 import com.caravel.adrollup.serving.routing.TableProtocol.LookupResponse;
@@ -40,6 +42,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Serves {@link TableProtocol} from this node's verified tables. Confined to the event loop. */
 final class TableServer {
@@ -146,20 +149,17 @@ final class TableServer {
   }
 
   /** Reads no table unless each has the digest that the shards have left to it. */
-  private CompletableFuture<Message<ScanResponse>> confirmAndRun(TableScan scan, RunningScan running) {
+  private CompletableFuture<Message<ScanResponse>> confirmAndRun(
+      TableScan scan, RunningScan running) {
     ScanParameters parameters = scan.request().parameters();
     TableSlot slot = scan.input().slot();
-    long advertiser = Objects.requireNonNull(scan.request().query().advertiser());
+    Long advertiser = scan.request().query().advertiser();
     List<StoredTable> tables = new ArrayList<>();
     List<Long> unconfirmedDays = new ArrayList<>();
     for (TableSpan span : parameters.spans()) {
       RowDigest digest = parameters.digestsByDay().getDigest(span.dayStartMs());
       if (!digest.equals(RowDigest.EMPTY)) {
-        store
-            .selectTables(
-                Objects.requireNonNull(slot),
-                advertiser,
-                new DayCoverage(span.dayStartMs(), span.cutoffMs(), digest))
+        selectTables(Objects.requireNonNull(slot), advertiser, span, digest)
             .ifPresentOrElse(tables::addAll, () -> unconfirmedDays.add(span.dayStartMs()));
       }
     }
@@ -180,10 +180,22 @@ final class TableServer {
         .thenApply(TableServer::createResponse);
   }
 
+  /** Without an {@code advertiser}, {@code digest} is that of all of a sealed table's. */
+  private Optional<List<StoredTable>> selectTables(
+      TableSlot slot, @Nullable Long advertiser, TableSpan span, RowDigest digest) {
+    return advertiser == null
+        ? Optional.ofNullable(store.findVerified(new TableKey(slot, span.dayStartMs())))
+            .filter(table -> table.getManifest().digests().sumDigests().equals(digest))
+            .map(List::of)
+        : store.selectTables(
+            slot, advertiser, new DayCoverage(span.dayStartMs(), span.cutoffMs(), digest));
+  }
+
   private CompletableFuture<SourceOutput> runScan(
       TableScan scan,
       List<StoredTable> tables,
-      List<PartialResult> fetchedParts, RunningScan running) {
+      List<PartialResult> fetchedParts,
+      RunningScan running) {
     ReportQuery query = scan.request().query();
     ScanParameters parameters = scan.request().parameters();
     return Futures.collectAll(
@@ -203,8 +215,11 @@ final class TableServer {
                               queries.getEngine(),
                               scanner,
                               query,
+                              environment.settings().get(RetentionSettings.PURGED_ADVERTISERS),
                               tables,
-                              Stream.concat(deltas.stream(), fetchedParts.stream()).toList(), running.cancellation, control);
+                              Stream.concat(deltas.stream(), fetchedParts.stream()).toList(),
+                              running.cancellation,
+                              control);
                       return scan.input().slot() == null
                           ? execution.mergeDeltas(parameters.selection())
                           : execution.scanTables(parameters, chunks, running.id.value());

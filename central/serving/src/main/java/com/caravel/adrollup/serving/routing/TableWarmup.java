@@ -21,6 +21,7 @@ import com.caravel.adrollup.serving.shard.DigestMap;
 import com.caravel.adrollup.transport.Futures;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -120,6 +121,7 @@ final class TableWarmup {
             context.queries().getEngine(),
             scanner,
             request.query(),
+            Set.of(),
             tables,
             deltas,
             new Cancellation(),

@@ -72,6 +72,11 @@ public final class DigestMap {
     return IntStream.range(0, words.length / STRIDE).mapToLong(index -> words[index * STRIDE]);
   }
 
+  /** Returns the digest of the rows of all keys. */
+  public RowDigest sumDigests() {
+    return streamKeys().mapToObj(this::getDigest).reduce(RowDigest.EMPTY, RowDigest::plus);
+  }
+
   public long countRows() {
     return IntStream.range(0, words.length / STRIDE)
         .mapToLong(index -> words[index * STRIDE + 1])

@@ -4,12 +4,14 @@ import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.report.RangeSource;
 import com.caravel.adrollup.query.session.DayStripe;
 import com.caravel.adrollup.serving.placement.TableKey;
+import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.SavedRows;
 import com.caravel.adrollup.store.ScanSource;
 import com.caravel.adrollup.store.StoreSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,8 @@ public record UncoveredRows(
    * arguments give equal rows. Call it on a worker if a span has a cutoff, and else on the event
    * loop.
    *
+   * @param advertiser {@link TableSlot#ALL_ADVERTISERS} gives the digests of whole seals, and
+   *     allows no cutoff
    * @param range whole quarter hours
    */
   public static UncoveredRows selectRows(
@@ -58,8 +62,9 @@ public record UncoveredRows(
         continue;
       }
       long day = span.dayStartMs();
-      index
-          .findDigest(snapshot, advertiser, span)
+      (advertiser == TableSlot.ALL_ADVERTISERS
+              ? findSealDigest(snapshot, day)
+              : index.findDigest(snapshot, advertiser, span))
           .ifPresentOrElse(digest -> digestsByDay.put(day, digest), () -> unconfirmedDays.add(day));
       if (span.cutoffMs() < TableSpan.PREVIOUS_SEAL_CUTOFF_MS) {
         SavedRows rows = snapshot.getSavedRows();
@@ -91,5 +96,11 @@ public record UncoveredRows(
         changedDays,
         signedRows.isEmpty() ? null : new SourceUnion(signedRows),
         addedRows.isEmpty() ? null : new SourceUnion(addedRows));
+  }
+
+  private static Optional<RowDigest> findSealDigest(StoreSnapshot snapshot, long dayStartMs) {
+    return dayStartMs < snapshot.getRetention().rawFloorMs()
+        ? Optional.empty()
+        : Optional.of(snapshot.getSealedRows().getSealDigest(dayStartMs));
   }
 }
