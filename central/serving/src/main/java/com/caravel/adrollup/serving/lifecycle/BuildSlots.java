@@ -3,81 +3,147 @@ package com.caravel.adrollup.serving.lifecycle;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.MemoryBudget;
 import com.caravel.adrollup.transport.WorkerPool;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Admits a node's builds, verifications and copies, by their number and their heap. Those that
- * extend open days have slots of their own, so that no backlog delays them. Confined to the event
- * loop.
+ * Admits a node's builds, verifications and copies, by their number and their heap, and runs their
+ * work on a bounded number of threads. Jobs mostly wait for other nodes, so there are several for
+ * each thread. Those that extend open days have a <i>lane</i> of their own, so that no backlog
+ * delays them. Confined to the event loop.
  */
 final class BuildSlots {
   private static final int LANE_COUNT = 2;
+  private static final int JOBS_PER_THREAD = 4;
 
-  /** The heap of a job apart from its dictionaries. */
-  private static final long FIXED_BYTES = 8 << 20;
+  /** The heap of a job apart from its dictionaries and large pages. */
+  private static final long FIXED_BYTES = 2 << 20;
 
   /** Covers the dictionaries of events of which every fifth has a new placement. */
-  private static final long BYTES_PER_ROW = 48;
+  private static final long BUILD_BYTES_PER_ROW = 48;
+
+  /** Covers the hashes of those values. */
+  private static final long VERIFICATION_BYTES_PER_ROW = 6;
+
+  /** Unless an attempt has shown otherwise, a build needs at least and at most these shares. */
+  private static final int MIN_BUILD_DIVISOR = 32;
+
+  private static final int MAX_BUILD_DIVISOR = 2;
+  private static final int MAX_SUMMARY_DIVISOR = 6;
 
   private final long maxBytes = MemoryBudget.TABLE_BUILDS.getBytes();
-  private final int maxJobCount;
-  private final int[] jobCounts = new int[LANE_COUNT];
   private final EventLoop loop;
+  private final int laneThreadCount;
+  private final Lane newestLane = new Lane();
+  private final Lane otherLane = new Lane();
 
-  /** The jobs of both lanes, and their helpers. */
+  /** The threads of both lanes, and their helpers. */
   private final AtomicInteger threadCount = new AtomicInteger();
 
   private long usedBytes;
 
   BuildSlots(EventLoop loop) {
     this.loop = loop;
-    maxJobCount = Math.max(1, loop.getParallelism(WorkerPool.TABLE_BUILD) / LANE_COUNT);
+    laneThreadCount = Math.max(1, loop.getParallelism(WorkerPool.TABLE_BUILD) / LANE_COUNT);
   }
 
-  /** Returns the heap with which a job on {@code assignment} should start. */
-  long estimateHeapBytes(Assignment assignment) {
+  Lane getLane(DayLayout layout) {
+    return layout.isNewest() ? newestLane : otherLane;
+  }
+
+  long estimateBuildBytes(Assignment assignment) {
+    int maxDivisor = assignment.key.slot().isSummary() ? MAX_SUMMARY_DIVISOR : MAX_BUILD_DIVISOR;
     return assignment.needsWholeBudget()
         ? maxBytes
-        : Math.min(maxBytes / 2, FIXED_BYTES + BYTES_PER_ROW * assignment.goal.rowCount());
+        : Math.clamp(
+            FIXED_BYTES + BUILD_BYTES_PER_ROW * assignment.goal.rowCount(),
+            maxBytes / MIN_BUILD_DIVISOR,
+            maxBytes / maxDivisor);
   }
 
-  /** Takes a slot if one is free. The first job of each lane is admitted whatever its size. */
-  boolean tryAcquire(boolean isNewest, long heapBytes) {
-    int lane = isNewest ? 1 : 0;
-    if (jobCounts[lane] > 0
-        && (jobCounts[lane] == maxJobCount || usedBytes + heapBytes > maxBytes)) {
-      return false;
-    }
-    jobCounts[lane]++;
-    threadCount.incrementAndGet();
-    usedBytes += heapBytes;
-    return true;
-  }
-
-  void release(boolean isNewest, long heapBytes) {
-    jobCounts[isNewest ? 1 : 0]--;
-    threadCount.decrementAndGet();
-    usedBytes -= heapBytes;
+  long estimateCopyBytes(Assignment assignment, boolean isVerified) {
+    return FIXED_BYTES
+        + Math.min(
+            maxBytes / MAX_SUMMARY_DIVISOR,
+            isVerified ? 0 : VERIFICATION_BYTES_PER_ROW * assignment.goal.rowCount());
   }
 
   /**
    * Runs part of a job on a further thread if few are busy, and otherwise drops it. Thread-safe.
    */
-  void offerHelper(Runnable task) {
-    if (threadCount.incrementAndGet() > maxJobCount) {
+  private void offerHelper(Runnable task) {
+    if (threadCount.incrementAndGet() > laneThreadCount) {
       threadCount.decrementAndGet();
       return;
     }
-    var _ =
-        loop.offload(
-            WorkerPool.TABLE_BUILD,
-            () -> {
-              try {
-                task.run();
-              } finally {
-                threadCount.decrementAndGet();
-              }
-              return true;
-            });
+    var _ = runCounted(Executors.callable(task, true));
+  }
+
+  /** Runs a task that {@link #threadCount} already includes. */
+  private <T> CompletableFuture<T> runCounted(Callable<T> task) {
+    return loop.offload(
+        WorkerPool.TABLE_BUILD,
+        () -> {
+          try {
+            return task.call();
+          } finally {
+            threadCount.decrementAndGet();
+          }
+        });
+  }
+
+  /** The jobs of one priority. */
+  final class Lane {
+    private final Queue<Runnable> waitingTasks = new ArrayDeque<>();
+    private int jobCount;
+    private int runningTaskCount;
+
+    /** Admits a job if there is room. The lane's first job is admitted whatever its size. */
+    boolean tryAcquire(long heapBytes) {
+      if (jobCount > 0
+          && (jobCount == JOBS_PER_THREAD * laneThreadCount || usedBytes + heapBytes > maxBytes)) {
+        return false;
+      }
+      jobCount++;
+      usedBytes += heapBytes;
+      return true;
+    }
+
+    void release(long heapBytes) {
+      jobCount--;
+      usedBytes -= heapBytes;
+    }
+
+    /** Runs {@code task} on a worker, once the lane has a thread for it. */
+    <T> CompletableFuture<T> runTask(Callable<T> task) {
+      CompletableFuture<Boolean> turn = new CompletableFuture<>();
+      CompletableFuture<T> result =
+          turn.thenCompose(_ -> runCounted(task))
+              .whenComplete(
+                  (_, _) -> {
+                    runningTaskCount--;
+                    startNextTask();
+                  });
+      waitingTasks.add(() -> turn.complete(true));
+      startNextTask();
+      return result;
+    }
+
+    Executor getHelpers() {
+      return BuildSlots.this::offerHelper;
+    }
+
+    private void startNextTask() {
+      if (runningTaskCount < laneThreadCount && !waitingTasks.isEmpty()) {
+        runningTaskCount++;
+        threadCount.incrementAndGet();
+        waitingTasks.remove().run();
+      }
+    }
   }
 }

@@ -25,7 +25,6 @@ import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.MemoryBudget;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.transport.WorkerPool;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -35,7 +34,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -70,6 +68,7 @@ final class SealReader {
 
   private final NodeEnvironment environment;
   private final EventLoop loop;
+  private final BuildSlots.Lane lane;
   private final TableKey key;
   private final List<Dimension> omittedDimensions;
   private final TableSpec spec;
@@ -81,6 +80,7 @@ final class SealReader {
       NodeEnvironment environment,
       LayoutCatalog catalog,
       DayLayout layout,
+      BuildSlots.Lane lane,
       TableKey key,
       List<Dimension> omittedDimensions) {
     this.omittedDimensions = omittedDimensions;
@@ -88,6 +88,7 @@ final class SealReader {
     this.environment = environment;
     this.catalog = catalog;
     this.layout = layout;
+    this.lane = lane;
     this.key = key;
     loop = environment.loop();
     goal = layout.getGoal(key.slot());
@@ -115,16 +116,14 @@ final class SealReader {
   }
 
   /** Builds the table at {@code path}, which the caller deletes after a failure. */
-  CompletableFuture<StoredTable> buildTable(
-      TableId id, String path, long heapBytes, Executor helpers) {
+  CompletableFuture<StoredTable> buildTable(TableId id, String path, long heapBytes) {
     List<Source> sources = selectSources(id.buildId(), List.of());
     TableFileBuilder builder =
         new TableFileBuilder(
-            environment.disk(), path, spec, createLimits(key.slot(), heapBytes), helpers);
+            environment.disk(), path, spec, createLimits(key.slot(), heapBytes), lane.getHelpers());
     PageSink sink =
         payload ->
-            loop.offload(
-                WorkerPool.TABLE_BUILD,
+            lane.runTask(
                 () -> {
                   builder.addRows(InputCodec.decodeRows(payload));
                   return true;
@@ -136,8 +135,7 @@ final class SealReader {
             .readPages()
             .thenCompose(
                 digests ->
-                    loop.offload(
-                        WorkerPool.TABLE_BUILD,
+                    lane.runTask(
                         () -> {
                           builder.finishTable(
                               Json.toBytes(
@@ -167,10 +165,7 @@ final class SealReader {
         };
     return new PageReader(sources, /* fingerprintsOnly= */ true, sink)
         .readPages()
-        .thenCompose(
-            digests ->
-                loop.offload(
-                    WorkerPool.TABLE_BUILD, () -> checkTable(table, digests, fingerprints)));
+        .thenCompose(digests -> lane.runTask(() -> checkTable(table, digests, fingerprints)));
   }
 
   private boolean checkTable(StoredTable table, DigestMap digests, Fingerprints fingerprints) {

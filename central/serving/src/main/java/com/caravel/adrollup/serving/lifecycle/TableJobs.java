@@ -8,8 +8,8 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,16 +35,14 @@ final class TableJobs {
   private static final int RUNNING_BUILD_FACTOR = 32;
 
   /** One step toward a verified table, which may take {@code heapBytes}. */
-  interface Job {
-    CompletableFuture<?> run(long heapBytes);
-  }
+  record Job(long heapBytes, Callable<CompletableFuture<Boolean>> action) {}
 
   private final NodeEnvironment environment;
   private final LayoutCatalog catalog;
   private final TableStore store;
   private final TableTransfer transfer;
   private final DiskGuard diskGuard;
-  private final Executor helpers;
+  private final BuildSlots slots;
   private long buildCount;
 
   TableJobs(
@@ -53,8 +51,8 @@ final class TableJobs {
       TableStore store,
       TableTransfer transfer,
       DiskGuard diskGuard,
-      Executor helpers) {
-    this.helpers = helpers;
+      BuildSlots slots) {
+    this.slots = slots;
     this.environment = environment;
     this.catalog = catalog;
     this.store = store;
@@ -75,12 +73,14 @@ final class TableJobs {
     StoredTable built = store.findUnverified(assignment.key);
     if (built != null
         && copies.stream().anyMatch(copy -> copy.verified() && copy.id().equals(built.getId()))) {
-      return _ -> store.addVerified(built);
+      return new Job(0, () -> store.addVerified(built).thenApply(_ -> true));
     }
     Optional<Copy> source =
         copies.stream().filter(Copy::isComplete).max(Comparator.comparing(Copy::verified));
     if (source.isPresent()) {
-      return _ -> writeTable(assignment, path -> copyTable(source.get(), layout, path));
+      return new Job(
+          slots.estimateCopyBytes(assignment, source.get().verified()),
+          () -> writeTable(assignment, path -> copyTable(source.get(), layout, path)));
     }
     int timeoutRoundCount =
         copies.isEmpty()
@@ -89,8 +89,10 @@ final class TableJobs {
     if (assignment.isMetBy(built) || assignment.recordWait(round) < timeoutRoundCount) {
       return null;
     }
-    return heapBytes ->
-        writeTable(assignment, path -> buildTable(assignment, layout, path, heapBytes));
+    long heapBytes = slots.estimateBuildBytes(assignment);
+    return new Job(
+        heapBytes,
+        () -> writeTable(assignment, path -> buildTable(assignment, layout, path, heapBytes)));
   }
 
   /** The holders take turns, so that a large slot's builds spread. */
@@ -105,10 +107,15 @@ final class TableJobs {
       Assignment assignment, DayLayout layout, String path, long heapBytes) {
     SealReader reader =
         new SealReader(
-            environment, catalog, layout, assignment.key, assignment.listOmittedDimensions());
+            environment,
+            catalog,
+            layout,
+            slots.getLane(layout),
+            assignment.key,
+            assignment.listOmittedDimensions());
     TableId id = reader.createId(assignment.getFailureCount());
     transfer.addRunningBuild(id);
-    return Futures.invokeSafely(() -> reader.buildTable(id, path, heapBytes, helpers))
+    return Futures.invokeSafely(() -> reader.buildTable(id, path, heapBytes))
         .whenComplete((_, _) -> transfer.removeRunningBuild(id))
         .thenAccept(
             table -> {
@@ -119,7 +126,7 @@ final class TableJobs {
 
   private CompletableFuture<?> copyTable(Copy source, DayLayout layout, String path) {
     return transfer
-        .fetchTable(source, path)
+        .fetchTable(source, path, slots.getLane(layout))
         .thenCompose(
             table ->
                 source.verified()
@@ -128,6 +135,7 @@ final class TableJobs {
                             environment,
                             catalog,
                             layout,
+                            slots.getLane(layout),
                             source.id().key(),
                             table.getManifest().omittedDimensions())
                         .verifyTable(table)
@@ -145,7 +153,7 @@ final class TableJobs {
   /**
    * Runs {@code writer} on a new path if the disk has space, and deletes the file after a failure.
    */
-  private CompletableFuture<?> writeTable(
+  private CompletableFuture<Boolean> writeTable(
       Assignment assignment, Function<String, CompletableFuture<?>> writer) {
     String path = store.createTemporaryPath();
     return diskGuard
@@ -156,6 +164,7 @@ final class TableJobs {
               if (failure != null) {
                 var _ = store.deleteFile(path);
               }
-            });
+            })
+        .thenApply(_ -> true);
   }
 }

@@ -92,7 +92,7 @@ public final class TableMaintainer {
     scrubber = new TableScrubber(environment, store);
     diskGuard = new DiskGuard(environment, store, storeBytes);
     slots = new BuildSlots(environment.loop());
-    jobs = new TableJobs(environment, catalog, store, transfer, diskGuard, slots::offerHelper);
+    jobs = new TableJobs(environment, catalog, store, transfer, diskGuard, slots);
   }
 
   /** Starts the work that is due. Call it after each update of the catalog. */
@@ -261,36 +261,35 @@ public final class TableMaintainer {
 
   /** A job that does not fit holds back the later ones of its lane, which would starve it. */
   private void startJobs() {
-    Set<Boolean> fullLanes = new HashSet<>();
+    Set<BuildSlots.Lane> fullLanes = new HashSet<>();
     for (Assignment assignment : isEnabled() ? listPendingAssignments() : List.<Assignment>of()) {
       DayLayout layout = catalog.findLayout(assignment.key);
       if (layout == null
           || assignment.peerCopies == null
           || !assignment.isDue(round)
-          || fullLanes.contains(layout.isNewest())
+          || fullLanes.contains(slots.getLane(layout))
           || runningKeys.contains(assignment.key)) {
         continue;
       }
       TableJobs.Job job = jobs.planJob(assignment, layout, assignment.peerCopies, round);
-      boolean isNewest = layout.isNewest();
-      long heapBytes = slots.estimateHeapBytes(assignment);
+      BuildSlots.Lane lane = slots.getLane(layout);
       if (job == null) {
         assignment.peerCopies = null;
-      } else if (slots.tryAcquire(isNewest, heapBytes)) {
+      } else if (lane.tryAcquire(job.heapBytes())) {
         assignment.peerCopies = null;
         runningKeys.add(assignment.key);
         var _ =
-            Futures.invokeSafely(() -> job.run(heapBytes))
+            Futures.invokeSafely(job.action())
                 .whenCompleteAsync(
                     (_, failure) -> {
-                      slots.release(isNewest, heapBytes);
+                      lane.release(job.heapBytes());
                       runningKeys.remove(assignment.key);
                       recordOutcome(assignment, failure);
                       startJobs();
                     },
                     environment.loop());
       } else {
-        fullLanes.add(isNewest);
+        fullLanes.add(lane);
       }
     }
   }

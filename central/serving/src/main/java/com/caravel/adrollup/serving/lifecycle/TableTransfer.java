@@ -154,14 +154,13 @@ final class TableTransfer {
    * Copies a table to {@code path}, which the caller deletes after a failure, and verifies its
    * checksums.
    */
-  CompletableFuture<StoredTable> fetchTable(Copy source, String path) {
+  CompletableFuture<StoredTable> fetchTable(Copy source, String path, BuildSlots.Lane lane) {
     EventLoop loop = environment.loop();
     return loop.offload(WorkerPool.DISK, () -> environment.disk().create(path))
         .thenCompose(file -> Steps.closeAfter(loop, file, fetchBlocks(source, file)))
         .thenCompose(
             _ ->
-                loop.offload(
-                    WorkerPool.TABLE_BUILD,
+                lane.runTask(
                     () -> {
                       StoredTable table = StoredTable.readManifest(environment.disk(), path);
                       if (!table.getId().equals(source.id())) {

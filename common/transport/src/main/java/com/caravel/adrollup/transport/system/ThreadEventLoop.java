@@ -134,7 +134,8 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
       case QUERY, BULK_QUERY, LOW_PRIORITY_QUERY -> coreCount;
       // Half of these are for the newest rows of open days.
       case TABLE_BUILD -> 2 * Math.max(1, coreCount / 2);
-      case BACKGROUND, TABLE_EXPORT -> Math.max(2, coreCount / 4);
+      case TABLE_EXPORT -> Math.max(2, coreCount / 2);
+      case BACKGROUND -> Math.max(2, coreCount / 4);
     };
   }
 
