@@ -152,7 +152,7 @@ final class BacklogLane {
 
   long getWindowBytes() {
     return Math.min(
-        pacer.getWindowBytes(context.getNowMs(), getMaxRoundTripMs()), capacityBytes / 4);
+        pacer.getWindowBytes(context.getNowMs(), getMaxRoundTripMs()), capacityBytes * 3 / 8);
   }
 
   // Planning is linear in the number of readers, so their simultaneous requests share one pass.

@@ -133,7 +133,7 @@ final class LogReader {
     }
     CompletableFuture<SegmentIndex> index =
         sealedIndexes.computeIfAbsent(
-            segment, _ -> loop.offload(WorkerPool.DISK, () -> files.scanFile(segment)));
+            segment, _ -> loop.offload(WorkerPool.DISK, () -> files.readIndex(segment)));
     var _ = sealedIndexes.putLast(segment, index);
     if (sealedIndexes.size() > MAX_CACHED_INDEXES) {
       sealedIndexes.pollFirstEntry();

@@ -118,6 +118,13 @@ public final class LogRecord {
     return records;
   }
 
+  /** Returns whether header starts like the record at offset. It verifies no checksum. */
+  static boolean isHeaderOf(ByteBuffer header, long offset) {
+    return header.limit() >= HEADER_BYTES
+        && header.getInt(0) == MAGIC
+        && header.getLong(OFFSET_POSITION) == offset;
+  }
+
   /** Returns the unverified size field of the record that starts at index 0 of header. */
   static int peekSize(ByteBuffer header) {
     return header.getInt(SIZE_POSITION);

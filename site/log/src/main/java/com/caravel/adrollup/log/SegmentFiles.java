@@ -16,6 +16,9 @@ final class SegmentFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
   static final int READ_CHUNK_BYTES = 256 << 10;
 
+  /** Below this size, reading through records is faster than a disk read for each header. */
+  private static final int MIN_SKIPPED_RECORD_BYTES = 32 << 10;
+
   /** An append failed, for instance on a full disk, and the file is as it was before. */
   static final class WriteRejectedException extends IOException {
     private static final long serialVersionUID = 1L;
@@ -138,6 +141,40 @@ final class SegmentFiles {
       }
       return contents;
     }
+  }
+
+  /**
+   * Returns the positions of the records of segment, from their headers. A replay spreads its
+   * fetches over a group's nodes, so with {@link #scanFile} each node would read the whole log.
+   */
+  SegmentIndex readIndex(Segment segment) throws IOException {
+    SegmentIndex index = new SegmentIndex();
+    ByteBuffer chunk = ByteBuffer.allocate(0);
+    int chunkPosition = 0;
+    int recordBytes = MIN_SKIPPED_RECORD_BYTES;
+    try (DiskFile file = disk.open(segment.getPath())) {
+      for (long offset = segment.start(); offset < segment.end(); offset++) {
+        int position = index.getSizeBytes();
+        long remainingBytes = segment.sizeBytes() - position;
+        if (position + LogRecord.HEADER_BYTES > chunkPosition + chunk.limit()) {
+          int chunkBytes =
+              recordBytes < MIN_SKIPPED_RECORD_BYTES ? READ_CHUNK_BYTES : LogRecord.HEADER_BYTES;
+          chunkPosition = position;
+          chunk =
+              readBytes(
+                  file,
+                  segment.getPosition() + position,
+                  (int) Math.min(chunkBytes, remainingBytes));
+        }
+        ByteBuffer header = chunk.position(position - chunkPosition).slice();
+        recordBytes = LogRecord.isHeaderOf(header, offset) ? LogRecord.peekSize(header) : 0;
+        if (recordBytes < LogRecord.HEADER_BYTES || recordBytes > remainingBytes) {
+          throw createCorruptionError(segment, offset);
+        }
+        index.addRecord(recordBytes);
+      }
+    }
+    return index;
   }
 
   /** Verifies every record of segment, in chunks, and returns their positions. */

@@ -10,13 +10,15 @@ final class SegmentIndex {
   private int recordCount;
 
   void addRecords(List<LogRecord> records) {
-    if (recordCount + records.size() >= positions.length) {
-      positions = Arrays.copyOf(positions, 2 * (recordCount + records.size()));
+    records.forEach(record -> addRecord(record.getSizeBytes()));
+  }
+
+  void addRecord(int sizeBytes) {
+    if (recordCount + 1 == positions.length) {
+      positions = Arrays.copyOf(positions, 2 * positions.length);
     }
-    for (LogRecord record : records) {
-      positions[recordCount + 1] = positions[recordCount] + record.getSizeBytes();
-      recordCount++;
-    }
+    positions[recordCount + 1] = positions[recordCount] + sizeBytes;
+    recordCount++;
   }
 
   int getRecordCount() {

@@ -60,6 +60,25 @@ class FetchTest {
     assertThat(record.getEventCount()).isEqualTo(9);
   }
 
+  @Test
+  void aFetchFromASealedSegmentDoesNotReadItsOtherLargeBatches() {
+    int batchBytes = 64 << 10;
+    StreamId stream = group.getStream();
+    for (int index = 0; index < 300; index++) {
+      group.simulation.await(group.getLog(WRITER).append(ByteBuffer.allocate(batchBytes), index));
+    }
+    group.startNode(WRITER);
+    group.awaitCatchUp();
+    long initialReadBytes = group.getMachine(WRITER).getDisk().getReadBytes();
+
+    assertThat(group.fetchRecords(WRITER, new FetchRequest(stream, 200, 202, 1 << 20, 0)))
+        .extracting(LogRecord::getEventCount)
+        .containsExactly(200, 201);
+
+    assertThat(group.getMachine(WRITER).getDisk().getReadBytes() - initialReadBytes)
+        .isLessThan(3L * batchBytes);
+  }
+
   private List<Long> fetchOffsets(long startOffset, long endOffset, int maxBytes) {
     return group
         .fetchRecords(
