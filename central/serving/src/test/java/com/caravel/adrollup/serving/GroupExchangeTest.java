@@ -67,6 +67,17 @@ class GroupExchangeTest {
   }
 
   @Test
+  void shardsExchangeTheGroupsOfDaysWithoutTables() {
+    ServingCluster cluster =
+        createCluster(ServingCluster.SETTINGS.with("serving_min_day_rows", "1000000"));
+    ObjectNode request = createRequest(LARGE, "placement hour", "cpm_micros desc", END_MS);
+
+    assertThat(ServingCluster.countServingRows(cluster.checkRequest(COORDINATOR, request)))
+        .isZero();
+    assertThat(countSentChunks(cluster)).isPositive();
+  }
+
+  @Test
   void groupsTravelOnlyOnceAPlacementHasTwoPublishers() {
     ServingCluster cluster = createCluster(ServingCluster.SETTINGS);
     ObjectNode request =

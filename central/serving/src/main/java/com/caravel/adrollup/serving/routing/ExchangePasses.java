@@ -14,7 +14,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Runs an exchange in passes, each of one range of group hashes. In a pass the producers store
@@ -40,14 +39,14 @@ final class ExchangePasses {
   private final Function<List<PartialResult>, PartialResult> combiner;
   private final Deque<GroupSelection> pendingRanges = new ArrayDeque<>();
 
-  /** The chunks of the running pass. */
-  private final List<Chunk> chunks = new ArrayList<>();
+  private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+
+  /** Of the completed passes, combined as far as their timing has allowed. */
+  private final List<PartialResult> results = new ArrayList<>();
 
   private ScanStats producerStats = ScanStats.NONE;
-  private long completedChunkBytes;
-
-  /** The combined results of the completed passes, if any. */
-  private List<PartialResult> results = List.of();
+  private double bytesPerHash;
+  private int runningCount;
 
   /** {@code combiner} joins results of consumers and its own, and adds up their statistics. */
   ExchangePasses(
@@ -62,78 +61,94 @@ final class ExchangePasses {
   }
 
   /** Returns the combined results of {@code ranges}, which are ascending and cover all hashes. */
-  CompletableFuture<PartialResult> runPasses(List<GroupSelection> ranges) {
+  CompletableFuture<PartialResult> runPasses(List<GroupSelection> ranges, int maxConcurrency) {
     pendingRanges.addAll(ranges);
-    return runRemainingPasses()
-        .whenComplete((_, _) -> releaseChunks())
+    startPasses(maxConcurrency);
+    return completion
+        .thenCompose(
+            _ ->
+                results.size() == 1
+                    ? CompletableFuture.completedFuture(results.getFirst())
+                    : combineResults(results))
         .thenApply(rows -> rows.withStats(rows.getStats().plus(producerStats)));
   }
 
-  private CompletableFuture<PartialResult> runRemainingPasses() {
-    GroupSelection range = pendingRanges.poll();
-    if (range == null) {
-      return CompletableFuture.completedFuture(results.getFirst());
+  private void startPasses(int maxConcurrency) {
+    if (runningCount == 0 && pendingRanges.isEmpty()) {
+      completion.complete(true);
     }
-    return Futures.invokeSafely(
-            () -> {
-              reportProgress(range);
-              return Futures.collectAll(
-                  producers.storeGroups(range).stream()
-                      .map(output -> output.thenApply(this::recordOutput))
-                      .toList());
-            })
-        .thenCompose(outputs -> finishRange(range, outputs))
-        .thenCompose(
-            _ -> {
-              releaseChunks();
-              return runRemainingPasses();
+    while (!completion.isDone() && runningCount < maxConcurrency && !pendingRanges.isEmpty()) {
+      GroupSelection range = pendingRanges.remove();
+      runningCount++;
+      var _ =
+          Futures.invokeSafely(() -> runPass(range))
+              .whenComplete(
+                  (_, failure) -> {
+                    runningCount--;
+                    if (failure == null) {
+                      startPasses(maxConcurrency);
+                    } else {
+                      completion.completeExceptionally(failure);
+                    }
+                  });
+    }
+  }
+
+  /** Each output is released once its pass has ended, also if it arrives after a failure. */
+  private CompletableFuture<?> runPass(GroupSelection range) {
+    reportProgress(range);
+    List<CompletableFuture<SourceOutput>> outputs = producers.storeGroups(range);
+    return Futures.collectAll(outputs)
+        .thenCompose(stored -> finishRange(range, stored))
+        .whenComplete(
+            (_, _) -> {
+              for (CompletableFuture<SourceOutput> output : outputs) {
+                var _ =
+                    output.thenAccept(
+                        stored -> route.context().chunks().releaseChunks(stored.chunks()));
+              }
             });
   }
 
-  private CompletableFuture<?> finishRange(GroupSelection range, List<PartialResult> outputs) {
+  private CompletableFuture<?> finishRange(GroupSelection range, List<SourceOutput> outputs) {
+    List<PartialResult> summaries = outputs.stream().map(SourceOutput::groups).toList();
+    producerStats = producerStats.plus(ScanStats.sumStats(summaries));
     long omittedCount =
-        outputs.stream().mapToLong(PartialResult::getOmittedGroupCount).max().orElse(0);
+        summaries.stream().mapToLong(PartialResult::getOmittedGroupCount).max().orElse(0);
     if (omittedCount > 0) {
       range.splitRange(omittedCount).reversed().forEach(pendingRanges::addFirst);
       return CompletableFuture.completedFuture(true);
     }
-    completedChunkBytes += chunks.stream().mapToLong(Chunk::byteCount).sum();
-    return Futures.collectAll(consumers.finishGroups(range, List.copyOf(chunks)))
+    List<Chunk> chunks = outputs.stream().flatMap(output -> output.chunks().stream()).toList();
+    bytesPerHash =
+        (double) chunks.stream().mapToLong(Chunk::byteCount).sum()
+            / (range.hashEnd() - range.hashStart());
+    return Futures.collectAll(consumers.finishGroups(range, chunks))
         .thenCompose(
             finished -> {
-              List<PartialResult> parts =
-                  Stream.concat(results.stream(), finished.stream().map(SourceOutput::groups))
-                      .toList();
-              return route.runTask(
-                  parts.size() == 1
-                      ? 0
-                      : parts.stream().mapToLong(PartialResult::getRowCount).sum(),
-                  () -> combiner.apply(parts));
+              List<PartialResult> parts = new ArrayList<>(results);
+              results.clear();
+              finished.forEach(output -> parts.add(output.groups()));
+              return combineResults(parts);
             })
-        .thenAccept(rows -> results = List.of(rows));
+        .thenAccept(results::add);
   }
 
-  private PartialResult recordOutput(SourceOutput output) {
-    chunks.addAll(output.chunks());
-    producerStats = producerStats.plus(output.groups().getStats());
-    if (route.session().getCloseCause() != null) {
-      releaseChunks();
-    }
-    return output.groups();
+  private CompletableFuture<PartialResult> combineResults(List<PartialResult> parts) {
+    return route.runTask(
+        parts.size() == 1 ? 0 : parts.stream().mapToLong(PartialResult::getRowCount).sum(),
+        () -> combiner.apply(parts));
   }
 
   private void reportProgress(GroupSelection range) {
     if (range.restrictsHashes()) {
-      double share = (double) range.hashStart() / GroupHash.LIMIT;
-      double remainingBytes = share == 0 ? 0 : (double) completedChunkBytes * (1 - share) / share;
+      double remainingBytes = bytesPerHash * (GroupHash.LIMIT - range.hashStart());
       route
           .session()
-          .reportProgress(new MergeProgress(share, (long) remainingBytes / TYPICAL_ROW_BYTES));
+          .reportProgress(
+              new MergeProgress(
+                  (double) range.hashStart() / GroupHash.LIMIT,
+                  (long) remainingBytes / TYPICAL_ROW_BYTES));
     }
-  }
-
-  private void releaseChunks() {
-    route.context().chunks().releaseChunks(chunks);
-    chunks.clear();
   }
 }

@@ -8,30 +8,22 @@ import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.session.ClusterSession;
-import com.caravel.adrollup.serving.exchange.Chunk;
 import com.caravel.adrollup.serving.exchange.Partitioner;
 import com.caravel.adrollup.serving.exchange.SourceOutput;
 import com.caravel.adrollup.serving.routing.TableProtocol.Action;
-import com.caravel.adrollup.serving.routing.TableProtocol.ScanParameters;
-import com.caravel.adrollup.serving.routing.TableProtocol.TableInput;
-import com.caravel.adrollup.serving.shard.DigestMap;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Ranks all groups of a report without passing them through its coordinator. Where it can, it sends
  * every other source's groups to the primary layer's slots, whose own groups then never travel.
- * Otherwise all sources send theirs to all nodes, by hash. Confined to the event loop.
+ * Otherwise it runs an {@link AllNodeExchange}. Confined to the event loop.
  */
 final class GroupExchange {
   /** The busiest slot is assumed to get up to this many times an equal share of the chunks. */
@@ -43,10 +35,8 @@ final class GroupExchange {
   /** The slots take the rows of this many rounds even if they have fewer of their own. */
   private static final int MIN_ROUND_COUNT = 4;
 
-  /** One merge has up to this share of a round's rows, and a node runs two of them at a time. */
-  private static final int MERGE_DIVISOR = 4;
-
-  private static final int MERGES_PER_NODE = 2;
+  /** The producers of one pass work while the slots scan for another. */
+  private static final int CONCURRENT_PASS_COUNT = 2;
 
   private final ReportRoute route;
   private final TablePlan plan;
@@ -88,7 +78,8 @@ final class GroupExchange {
     CompletableFuture<Optional<PartialResult>> declined =
         CompletableFuture.completedFuture(Optional.empty());
     if (!mayFinishOnHolders()
-        || (primary.layer.isPartitioned() && !fitsInRound(report, primary.getSlotCount()))) {
+        || (primary.layer.isPartitioned()
+            && (long) report.query().limit() * primary.getSlotCount() > roundRowCount)) {
       return declined;
     }
     if (primary.layer.hasDisjointGroups(plan.query)) {
@@ -114,43 +105,19 @@ final class GroupExchange {
   /** Returns the rows of {@code report}, whose sources have {@code groupCounts}. */
   CompletableFuture<Optional<PartialResult>> finishOnAllNodes(
       Subquery report, int maxRowCount, List<Long> groupCounts) {
-    List<String> nodeNames = listMergingNodes();
-    if (nodeNames.isEmpty()) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    long totalCount = groupCounts.stream().mapToLong(count -> count).sum();
-    int mergeRowCount = Math.max(1, roundRowCount / MERGE_DIVISOR);
-    int maxProducedCount = Math.max(1, roundRowCount / 2);
-    long maxPassRowCount = (long) MERGES_PER_NODE * nodeNames.size() * mergeRowCount;
-    // The busiest producer's groups, or as many as would fill a pass as the total does.
-    long boundingCount =
-        Math.max(Collections.max(groupCounts), maxProducedCount * totalCount / maxPassRowCount);
-    GroupSelection all = report.selectAllGroups(maxProducedCount, List.of());
-    List<GroupSelection> ranges =
-        boundingCount <= maxProducedCount ? List.of(all) : all.splitRange(boundingCount);
-    int mergeCount =
-        Math.clamp(
-            Math.ceilDiv(MERGE_DIVISOR * totalCount / ranges.size(), mergeRowCount),
-            1,
-            MERGES_PER_NODE * nodeNames.size());
-    if (!fitsInRound(report, mergeCount)) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    Partitioner partitioner = new Partitioner(Partitioner.ALL_KEYS, mergeCount);
-    return new ExchangePasses(
-            route,
-            range -> {
+    return new AllNodeExchange(route, plan.query)
+        .exchangeGroups(
+            report,
+            maxRowCount,
+            groupCounts,
+            (range, partitioner) -> {
               List<CompletableFuture<SourceOutput>> outputs =
                   storeGroups(plan.query, range, partitioner, layers);
               if (hasLocalSource) {
                 outputs.add(storeLocalGroups(range, partitioner));
               }
               return outputs;
-            },
-            (_, chunks) -> mergeChunks(report, maxRowCount, chunks, nodeNames),
-            parts -> ResultFinisher.combineDisjointReports(report.query(), parts, maxRowCount))
-        .runPasses(ranges)
-        .thenApply(Optional::of);
+            });
   }
 
   /**
@@ -252,7 +219,8 @@ final class GroupExchange {
                     chunks),
             combiner)
         .runPasses(
-            List.of(TablePlan.addEventCount(report).selectAllGroups(maxProducedCount, List.of())));
+            List.of(TablePlan.addEventCount(report).selectAllGroups(maxProducedCount, List.of())),
+            CONCURRENT_PASS_COUNT);
   }
 
   /** Returns the scanners of {@code query}, of which the primary adds the coordinator's groups. */
@@ -302,55 +270,5 @@ final class GroupExchange {
                         partitioner,
                         session.getCancellation(),
                         session::getMergePriority));
-  }
-
-  /** Merges each partition of {@code chunks} on the next of {@code nodeNames}. */
-  private List<CompletableFuture<SourceOutput>> mergeChunks(
-      Subquery report, int maxRowCount, List<Chunk> chunks, List<String> nodeNames) {
-    ScanRound round =
-        new ScanRound(
-            plan.query,
-            new ScanParameters(
-                List.of(), DigestMap.EMPTY, Action.FINISH, report.selectReport(maxRowCount), null),
-            new ScanTiming(route.context().environment().clock()));
-    List<CompletableFuture<SourceOutput>> outputs = new ArrayList<>();
-    outputs.add(
-        CompletableFuture.completedFuture(
-            new SourceOutput(PartialResult.createEmpty(report.query()))));
-    chunks.stream()
-        .collect(Collectors.groupingBy(Chunk::partitionIndex, TreeMap::new, Collectors.toList()))
-        .forEach(
-            (partition, parts) ->
-                outputs.add(
-                    HolderCall.runScan(
-                        route,
-                        round,
-                        Stream.of(partition, partition + 1)
-                            .map(index -> nodeNames.get(index % nodeNames.size()))
-                            .distinct()
-                            .toList(),
-                        new TableInput(null, parts),
-                        List.of())));
-    return outputs;
-  }
-
-  /** Returns the faster three quarters of the nodes that are probably up, in a random order. */
-  private List<String> listMergingNodes() {
-    RoutingContext context = route.context();
-    List<String> nodeNames =
-        context.environment().topology().getActiveShards().stream()
-            .flatMap(shard -> shard.replicas().stream())
-            .filter(name -> !context.isSuspect(name) && !route.exclusions().nodes.contains(name))
-            .collect(Collectors.toCollection(ArrayList::new));
-    Collections.shuffle(nodeNames, context.environment().random());
-    return context
-        .queries()
-        .rankNodes(nodeNames, plan.query)
-        .subList(0, Math.ceilDiv(3 * nodeNames.size(), 4));
-  }
-
-  /** Returns whether the coordinator can hold the reports of {@code consumerCount} nodes. */
-  private boolean fitsInRound(Subquery report, int consumerCount) {
-    return (long) report.query().limit() * consumerCount <= roundRowCount;
   }
 }

@@ -70,7 +70,8 @@ final class PartOperation extends ShardOperation<PartOperation.Parameters, Sourc
         .planSourceTask(
             new ShardRequest<>(request.query(), request.parameters().selection()),
             snapshot,
-            spansByLayer,
+            // Without spans, the plan is that of the session's ordinary calls.
+            spansByLayer.isEmpty() ? stripe : spansByLayer,
             () ->
                 rows.selectUncoveredRows(spansByLayer, planningControl)
                     .thenApply(uncovered -> rows.selectOrdinaryRows(spansByLayer, uncovered)),

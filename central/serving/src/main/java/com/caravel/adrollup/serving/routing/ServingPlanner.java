@@ -28,6 +28,10 @@ final class ServingPlanner implements SourcePlanner {
   @Override
   public CompletableFuture<GroupSources> planSources(ReportQuery query, ClusterSession session) {
     ReportRoute route = new ReportRoute(context, session, exclusions);
+    if (exclusions.allTables || exclusions.restartCount >= MAX_TABLE_ATTEMPTS) {
+      return CompletableFuture.completedFuture(
+          context.queries().getGroupOperation().createShardSources(query, session));
+    }
     CompletableFuture<Optional<GroupSources>> sources =
         CompletableFuture.completedFuture(Optional.empty());
     if (mayReadTables(query)) {
@@ -36,17 +40,12 @@ final class ServingPlanner implements SourcePlanner {
               ? new MultiAdvertiserPlan(route, query).fetchSources()
               : planAdvertiser(query, route);
     }
-    return sources.thenApply(
-        found ->
-            found.orElseGet(
-                () -> context.queries().getGroupOperation().createShardSources(query, session)));
+    return sources.thenApply(found -> found.orElseGet(() -> new ShardSources(route, query)));
   }
 
   private boolean mayReadTables(ReportQuery query) {
     TimeRange range = TablePlan.getWholeCells(query);
     return ServingSettings.areTablesEnabled(context.environment().topology())
-        && !exclusions.allTables
-        && exclusions.restartCount < MAX_TABLE_ATTEMPTS
         && (query.advertiser() != null || MultiAdvertiserPlan.supportsQuery(query))
         && !query.usesDeclaredFields()
         && range.fromMs() < range.toMs()
