@@ -25,6 +25,7 @@
     <module>central/query</module>
     <module>central/serving</module>
     <module>central/export</module>
+    <module>central/sql</module>
     <module>services/metadata</module>
     <module>services/reconcile</module>
     <module>services/billing</module>
