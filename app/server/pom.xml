@@ -69,6 +69,17 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <version>42.7.15</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.caravel.adrollup</groupId>
+      <artifactId>adrollup-sql</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>com.caravel.adrollup</groupId>
       <artifactId>adrollup-simulation</artifactId>
       <version>${project.version}</version>

@@ -28,6 +28,8 @@ tests:
       - {series: 'adrollup_http_errors_total{instance="n",job="adrollup",route="POST /v1/events",status="429"}', values: 0+1x45}
       - {series: 'adrollup_http_request_duration_seconds_count{instance="n",job="adrollup",route="POST /v1/events"}', values: 0+100x45}
       - {series: 'adrollup_http_request_duration_seconds_bucket{instance="n",job="adrollup",route="POST /v1/query",le="3.0"}', values: 0+100x45}
+      - {series: 'adrollup_sql_connections{instance="n",job="adrollup"}', values: 400+0x45}
+      - {series: 'adrollup_sql_max_connections{instance="n",job="adrollup"}', values: 500+0x45}
       - {series: 'adrollup_http_request_duration_seconds_count{instance="n",job="adrollup",route="POST /v1/query"}', values: 0+100x45}
       - {series: 'adrollup_http_last_error_timestamp_seconds{instance="n",job="adrollup",status="500"}', values: 60+0x45}
       - {series: 'adrollup_http_last_error_timestamp_seconds{instance="n",job="adrollup",route="POST /v1/events",status="401",code="token_expired"}', values: 60+0x45}
@@ -75,6 +77,8 @@ tests:
       - {series: 'adrollup_http_errors_total{instance="n",job="adrollup",route="POST /v1/events",status="429"}', values: 0+10x45}
       - {series: 'adrollup_http_request_duration_seconds_count{instance="n",job="adrollup",route="POST /v1/events"}', values: 0+100x45}
       - {series: 'adrollup_http_request_duration_seconds_bucket{instance="n",job="adrollup",route="POST /v1/query",le="3.0"}', values: 0+90x45}
+      - {series: 'adrollup_sql_connections{instance="n",job="adrollup"}', values: 401+0x45}
+      - {series: 'adrollup_sql_max_connections{instance="n",job="adrollup"}', values: 500+0x45}
       - {series: 'adrollup_http_request_duration_seconds_count{instance="n",job="adrollup",route="POST /v1/query"}', values: 0+100x45}
       # One burst at minute 35 creates these three series, and a restart ends them.
       - {series: 'adrollup_http_last_error_timestamp_seconds{instance="n",job="adrollup",status="500"}', values: _x35 2100 stale}
@@ -174,6 +178,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, route: POST /v1/events}
             exp_annotations: {summary: "More than 2% of POST /v1/events is refused"}
+      - alertname: SqlConnectionsNearLimit
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n, job: adrollup}
+            exp_annotations: {summary: "n uses more than 80% of sql_max_connections"}
       - alertname: ReportsSlow
         eval_time: 45m
         exp_alerts:

@@ -119,6 +119,13 @@ groups:
         annotations:
           summary: "More than 2% of {{ $labels.route }} is refused"
 
+      - alert: SqlConnectionsNearLimit
+        expr: adrollup_sql_connections > 0.8 * adrollup_sql_max_connections
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses more than 80% of sql_max_connections"
+
       - alert: ReportsSlow
         expr: |
           sum(rate(adrollup_http_request_duration_seconds_bucket{route="POST /v1/query", le="3.0"}[5m]))

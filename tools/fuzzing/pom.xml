@@ -28,6 +28,11 @@
     </dependency>
     <dependency>
       <groupId>com.caravel.adrollup</groupId>
+      <artifactId>adrollup-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.caravel.adrollup</groupId>
       <artifactId>adrollup-engine</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -19,6 +19,7 @@ import com.caravel.adrollup.cli.load.KafkaSourceCommand;
 import com.caravel.adrollup.cli.load.LoadCommand;
 import com.caravel.adrollup.cli.local.LocalCommand;
 import com.caravel.adrollup.cli.query.QueryCommand;
+import com.caravel.adrollup.cli.query.SqlCommand;
 import com.caravel.adrollup.cli.schema.SchemaCommand;
 import com.caravel.adrollup.cli.status.QueriesCommand;
 import com.caravel.adrollup.cli.status.StatusCommand;
@@ -56,6 +57,7 @@ public final class Main {
           DemoCommand.class,
           LocalCommand.class,
           QueryCommand.class,
+          SqlCommand.class,
           ReportCommand.class,
           RawCommand.class,
           ChangesCommand.class,

@@ -25,6 +25,7 @@ import com.caravel.adrollup.server.query.ServingFeature;
 import com.caravel.adrollup.server.query.TimeZoneFeature;
 import com.caravel.adrollup.server.replica.ReplicaFeature;
 import com.caravel.adrollup.server.sitelog.SiteLogFeature;
+import com.caravel.adrollup.server.sql.SqlFeature;
 import com.caravel.adrollup.server.topology.TopologyFeature;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,7 @@ public final class Features {
           new BackupFeature(),
           new ArchiveFeature(),
           new ExportFeature(),
+          new SqlFeature(),
           new StatementFeature());
 
   private Features() {}

@@ -61,7 +61,7 @@ public final class TestCluster implements AutoCloseable {
 
   public TestCluster(Path root, String scheme, int shardCount) throws IOException {
     directory = new ClusterDirectory(root);
-    Iterator<Integer> ports = findFreePorts(6 * (1 + shardCount)).iterator();
+    Iterator<Integer> ports = findFreePorts(9 * (1 + shardCount)).iterator();
     Topology layout =
         Topology.create(
             "test",
@@ -80,7 +80,10 @@ public final class TestCluster implements AutoCloseable {
             layout,
             node ->
                 new NodeOptions(
-                    root.resolve("data", node.name()), getAuditLogFile(node.name()), Map.of()));
+                    root.resolve("data", node.name()),
+                    getAuditLogFile(node.name()),
+                    Map.of(),
+                    ports.next()));
     client =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)

@@ -15,27 +15,19 @@ import org.jspecify.annotations.Nullable;
 public final class Fuzzer {
   static final SortedMap<String, Supplier<FuzzTarget>> TARGETS =
       new TreeMap<>(
-          Map.<String, Supplier<FuzzTarget>>of(
-              "batch",
-              BatchTarget::new,
-              "log-record",
-              LogRecordTarget::new,
-              "segment",
-              DataFileTarget::createForSegment,
-              "cube",
-              DataFileTarget::createForCube,
-              "manifest",
-              ManifestTarget::new,
-              "message",
-              MessageTarget::new,
-              "partial-result",
-              PartialResultTarget::new,
-              "events",
-              EventsTarget::new,
-              "columnar-events",
-              ColumnarEventsTarget::new,
-              "query",
-              QueryTarget::new));
+          Map.<String, Supplier<FuzzTarget>>ofEntries(
+              Map.entry("batch", BatchTarget::new),
+              Map.entry("log-record", LogRecordTarget::new),
+              Map.entry("segment", DataFileTarget::createForSegment),
+              Map.entry("cube", DataFileTarget::createForCube),
+              Map.entry("manifest", ManifestTarget::new),
+              Map.entry("message", MessageTarget::new),
+              Map.entry("partial-result", PartialResultTarget::new),
+              Map.entry("events", EventsTarget::new),
+              Map.entry("columnar-events", ColumnarEventsTarget::new),
+              Map.entry("query", QueryTarget::new),
+              Map.entry("sql", SqlTarget::new),
+              Map.entry("sql-message", SqlMessageTarget::new)));
 
   private static @Nullable FuzzTarget selectedTarget;
 

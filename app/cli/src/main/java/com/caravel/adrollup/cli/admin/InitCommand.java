@@ -3,6 +3,7 @@ package com.caravel.adrollup.cli.admin;
 import com.caravel.adrollup.cli.connection.DirectoryOption;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
@@ -11,6 +12,7 @@ import com.caravel.adrollup.server.setup.DrillLayout;
 import com.caravel.adrollup.server.setup.HostList;
 import com.caravel.adrollup.server.setup.NodeOptions;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -60,6 +62,15 @@ public final class InitCommand implements Callable<Integer> {
       description =
           "The directory of each node's audit log, on its host. Default: ${DEFAULT-VALUE}.")
   private Path nodeLogDirectory = Path.of("/var/log/adrollup");
+
+  @Option(
+      names = "--sql-port",
+      paramLabel = "PORT",
+      description =
+          "The port on which central nodes speak the PostgreSQL protocol. Further nodes of a host take the next ports. Default: none.")
+  private @Nullable Integer sqlPort;
+
+  private final Map<String, Integer> sqlPortsByHost = new TreeMap<>();
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A cluster setting.")
   private Map<String, String> settings = new TreeMap<>();
@@ -136,6 +147,10 @@ public final class InitCommand implements Callable<Integer> {
     return new NodeOptions(
         nodeDataDirectory.resolve(node.name()),
         nodeLogDirectory.resolve(node.name() + "-audit.log"),
-        Map.of());
+        Map.of(),
+        sqlPort == null || node.role() != NodeRole.CENTRAL
+            ? null
+            : sqlPortsByHost.merge(
+                URI.create(node.url()).getHost(), sqlPort, (last, _) -> last + 1));
   }
 }

@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 public record ClusterFile(List<Node> nodes, Tokens tokens, @Nullable String caFile) {
   public static final String FILE_NAME = "cluster.json";
 
-  /** A node; pid is that of its most recent process, which may have ended. */
+  /**
+   * A node; pid is that of its most recent process, which may have ended. sqlUrl is for psql, and
+   * lacks the password.
+   */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Node(
       String name,
@@ -27,6 +30,7 @@ public record ClusterFile(List<Node> nodes, Tokens tokens, @Nullable String caFi
       @Nullable Integer shard,
       @Nullable String zone,
       String url,
+      @Nullable String sqlUrl,
       @Nullable Long pid,
       String dataDir) {}
 

@@ -11,6 +11,7 @@ import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.model.topology.TopologyBuilder;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.config.ConfigFiles;
+import com.caravel.adrollup.server.config.NodeConfig;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import com.caravel.adrollup.server.setup.ClusterInitializer;
 import com.caravel.adrollup.server.setup.NodeOptions;
@@ -18,6 +19,8 @@ import com.caravel.adrollup.transport.netty.Addresses;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -26,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +55,7 @@ public final class LocalConfiguration {
         assignedPorts.addAll(
             List.of(
                 URI.create(node.url()).getPort(), Addresses.parse(node.rpcAddress()).getPort()));
+        findSqlPort(node).ifPresent(assignedPorts::add);
       }
     }
     // Another cluster could otherwise take the ports of a stopped node.
@@ -162,8 +167,29 @@ public final class LocalConfiguration {
         shard,
         node.zone().isEmpty() ? null : node.zone(),
         node.url(),
+        createSqlUrl(node),
         pid,
         getNodeDataDirectory(node).toString());
+  }
+
+  private @Nullable String createSqlUrl(NodeSpec node) {
+    String options =
+        node.url().startsWith("https")
+            ? "?sslmode=verify-full&sslrootcert="
+                + URLEncoder.encode(directory.getCaFile().toString(), StandardCharsets.UTF_8)
+                    .replace("+", "%20")
+            : "";
+    return findSqlPort(node)
+        .map(port -> "postgresql://adrollup@%s:%d/adrollup%s".formatted(HOST, port, options))
+        .orElse(null);
+  }
+
+  /** A node keeps its port, and one that an earlier release has configured has none. */
+  private Optional<Integer> findSqlPort(NodeSpec node) {
+    Path configFile = directory.getNodeConfigFile(node.name());
+    return Optional.ofNullable(
+            Files.exists(configFile) ? NodeConfig.read(configFile).sqlBind() : null)
+        .map(address -> Addresses.parse(address).getPort());
   }
 
   private String createToken(Scope scope) {
@@ -176,7 +202,10 @@ public final class LocalConfiguration {
     return new NodeOptions(
         getNodeDataDirectory(node),
         directory.root().resolve("logs", node.name() + ".audit.log"),
-        peerAddresses);
+        peerAddresses,
+        node.role() == NodeRole.CENTRAL
+            ? findSqlPort(node).orElseGet(portAllocator::allocatePort)
+            : null);
   }
 
   private Path getNodeDataDirectory(NodeSpec node) {

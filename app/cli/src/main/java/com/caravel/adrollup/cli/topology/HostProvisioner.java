@@ -9,12 +9,17 @@ import com.caravel.adrollup.server.setup.ClusterDirectory;
 import com.caravel.adrollup.server.setup.ClusterInitializer;
 import com.caravel.adrollup.server.setup.HostList;
 import com.caravel.adrollup.server.setup.NodeOptions;
+import com.caravel.adrollup.transport.netty.Addresses;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes node configurations, which the operator copies to the machines. */
@@ -48,7 +53,38 @@ record HostProvisioner(ClusterDirectory directory, @Nullable Path certificateDir
         new NodeOptions(
             Path.of(template.dataDir()).resolveSibling(node.name()),
             Path.of(template.auditLogFile()).resolveSibling(node.name() + "-audit.log"),
-            Map.of()));
+            Map.of(),
+            selectSqlPort(topology, node)));
+  }
+
+  /**
+   * Returns the first port, from the lowest of the other nodes, that node's host has free; or null.
+   */
+  private @Nullable Integer selectSqlPort(Topology topology, NodeSpec node) {
+    List<InetSocketAddress> addresses =
+        topology.getCentralNodes().stream()
+            .map(other -> directory.getNodeConfigFile(other.name()))
+            .filter(Files::exists)
+            .map(file -> NodeConfig.read(file).sqlBind())
+            .filter(Objects::nonNull)
+            .map(Addresses::parse)
+            .toList();
+    String host = Addresses.parse(node.rpcAddress()).getHostString();
+    return addresses.stream()
+        .map(InetSocketAddress::getPort)
+        .min(Comparator.naturalOrder())
+        .flatMap(
+            first ->
+                Stream.iterate(first, port -> port + 1)
+                    .filter(
+                        port ->
+                            addresses.stream()
+                                .noneMatch(
+                                    used ->
+                                        used.getPort() == port
+                                            && used.getHostString().equals(host)))
+                    .findFirst())
+        .orElse(null);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.server.config;
 
 import com.caravel.adrollup.transport.netty.Addresses;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param dataDir holds data only, so it may be emptied
  * @param httpBind the {@code host:port} on which the node serves clients
  * @param rpcBind the {@code host:port} on which the node serves other nodes
+ * @param sqlBind the {@code host:port} on which a central node speaks the PostgreSQL protocol, with
+ *     httpTls; null for none
  * @param topologyFile the topology to start from, unless dataDir holds a newer one
  * @param topologyKeyFile the operator's public key, which verifies each topology
  * @param caFile the certificates of the authorities that issue node certificates
@@ -27,6 +30,7 @@ public record NodeConfig(
     String dataDir,
     String httpBind,
     String rpcBind,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String sqlBind,
     String topologyFile,
     String topologyKeyFile,
     String caFile,
@@ -72,9 +76,18 @@ public record NodeConfig(
 
   /** Resolves httpBind, and refuses plain HTTP on any address but loopback. */
   public InetSocketAddress resolveHttpAddress() {
+    return resolveClientAddress("http_bind", httpBind);
+  }
+
+  /** Resolves sqlBind like httpBind, or returns null if it is absent. */
+  public @Nullable InetSocketAddress resolveSqlAddress() {
+    return sqlBind == null ? null : resolveClientAddress("sql_bind", sqlBind);
+  }
+
+  private InetSocketAddress resolveClientAddress(String key, String value) {
     return ConfigFiles.parseValue(
-        "http_bind",
-        httpBind,
+        key,
+        value,
         text -> {
           InetSocketAddress address = Addresses.resolve(text);
           if (httpTls == null && !address.getAddress().isLoopbackAddress()) {
@@ -95,6 +108,7 @@ public record NodeConfig(
         resolver.apply(dataDir),
         httpBind,
         rpcBind,
+        sqlBind,
         resolver.apply(topologyFile),
         resolver.apply(topologyKeyFile),
         resolver.apply(caFile),

@@ -29,6 +29,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,21 @@ public final class TlsContexts {
         "http_tls.key_file",
         files.keyFile(),
         file -> createContext(readKeyManagers(file, chain)[0], chain[0]));
+  }
+
+  /** Returns the context of {@link #createHttpContext} for blocking sockets, or null for none. */
+  public static @Nullable SSLContext createSocketContext(NodeConfig.@Nullable TlsFiles files) {
+    return files == null
+        ? null
+        : ConfigFiles.parseValue(
+            "http_tls.key_file",
+            files.keyFile(),
+            file -> {
+              SSLContext context = SSLContext.getInstance("TLS");
+              context.init(
+                  readKeyManagers(file, readCertificates(files.certificateFile())), null, null);
+              return context;
+            });
   }
 
   /** Returns the one or more certificates of a PEM file, in order. */

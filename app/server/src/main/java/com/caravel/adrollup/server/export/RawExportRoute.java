@@ -49,8 +49,9 @@ final class RawExportRoute implements AutoCloseable {
 
   void sendFile(Exchange exchange) throws IOException, InterruptedException {
     RawRequest request =
-        RawRequest.parseExport(QueryRoutes.readRequest(exchange), requests.createContext(exchange));
-    ReportRequests.checkAccess(exchange, request.query());
+        RawRequest.parseExport(
+            QueryRoutes.readRequest(exchange), requests.createContext(exchange.getPrincipal()));
+    ReportRequests.checkAccess(exchange.getPrincipal(), request.query());
     try (RawExport export = exchange.awaitResult(service.openExport(request))) {
       ReportHeaders.createCompletenessHeaders(export.getCompleteness())
           .forEach(exchange::setHeader);

@@ -50,8 +50,10 @@ public final class RawRoutes {
         Scope.REPORT,
         exchange -> {
           RawRequest request =
-              RawRequest.parse(QueryRoutes.readRequest(exchange), requests.createContext(exchange));
-          ReportRequests.checkAccess(exchange, request.query());
+              RawRequest.parse(
+                  QueryRoutes.readRequest(exchange),
+                  requests.createContext(exchange.getPrincipal()));
+          ReportRequests.checkAccess(exchange.getPrincipal(), request.query());
           RawPage<T> page = exchange.awaitResult(pageReader.apply(request));
 
           memory.sendResponse(

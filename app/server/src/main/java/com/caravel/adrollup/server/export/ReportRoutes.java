@@ -70,7 +70,8 @@ final class ReportRoutes {
   }
 
   private void submitReport(Exchange exchange) throws IOException, InterruptedException {
-    ReportQuery query = requests.parseReport(exchange, QueryRoutes.readRequest(exchange));
+    ReportQuery query =
+        requests.parseReport(exchange.getPrincipal(), QueryRoutes.readRequest(exchange));
     Principal caller = exchange.getPrincipal();
     // An identity provider's token may have no id.
     String submitter = caller.subject() + ' ' + caller.tokenId();
@@ -147,7 +148,7 @@ final class ReportRoutes {
     ReportQuery layout = status.descriptor().parseLayout();
     List<Long> nameIndex = status.requireResult(null).nameIndex();
     if (nameIndex == null) {
-      return requests.openNames(exchange, layout);
+      return requests.openNames(exchange.getPrincipal(), layout);
     }
     RunNames source =
         new RunNames(

@@ -16,7 +16,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeoutException;
 
 /** An error response (RFC 9457). This is the only mapping from failures to HTTP statuses. */
-record Problem(
+public record Problem(
     int status, String code, String detail, long retryAfterMs, Map<String, Object> fields) {
   static final String CONTENT_TYPE = "application/problem+json";
 
@@ -76,7 +76,7 @@ record Problem(
         "The request failed; the node's log has the cause under this request_id");
   }
 
-  private static int getStatus(ErrorCategory category) {
+  public static int getStatus(ErrorCategory category) {
     return switch (category) {
       case INVALID_REQUEST -> 400;
       case UNAUTHENTICATED -> 401;

@@ -87,6 +87,7 @@ public final class Node implements AutoCloseable {
           .add(new HttpServer(context.getRouter(), tokenVerifier, limits, observer))
           .useSettings(context.getEnvironment()::settings)
           .start(httpAddress, httpTls);
+      context.startListeners(tokenVerifier, observer);
       LOGGER.info(
           "Started node={} with http_bind={}, rpc_bind={} and topology version={}",
           config.name(),

@@ -1,10 +1,13 @@
 package com.caravel.adrollup.server.node;
 
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.server.auth.TokenVerifier;
 import com.caravel.adrollup.server.config.NodeConfig;
+import com.caravel.adrollup.server.http.RequestListener;
 import com.caravel.adrollup.server.http.Router;
 import com.caravel.adrollup.server.metrics.MetricRegistry;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -29,7 +32,15 @@ public final class NodeContext {
   private final Map<String, Supplier<?>> statusSections = new LinkedHashMap<>();
   private final List<Supplier<Optional<String>>> readinessChecks = new ArrayList<>();
   private final List<Supplier<Optional<String>>> trafficChecks = new ArrayList<>();
+  private final List<ListenerFactory> listenerFactories = new ArrayList<>();
   private final Resources resources;
+
+  /** Starts a server for clients of another protocol than HTTP. */
+  @FunctionalInterface
+  public interface ListenerFactory {
+    AutoCloseable startListener(TokenVerifier tokenVerifier, RequestListener observer)
+        throws IOException;
+  }
 
   NodeContext(NodeConfig config, NodeEnvironment environment, Resources resources) {
     this.resources = resources;
@@ -112,6 +123,17 @@ public final class NodeContext {
   /** Closes resource at shutdown, after the last request and while the event loop still runs. */
   public void addResource(AutoCloseable resource) {
     resources.add(resource);
+  }
+
+  /** Has the node start a listener after its HTTP server, with the same verifier and observer. */
+  public void addListener(ListenerFactory factory) {
+    listenerFactories.add(factory);
+  }
+
+  void startListeners(TokenVerifier tokenVerifier, RequestListener observer) throws IOException {
+    for (ListenerFactory factory : listenerFactories) {
+      resources.add(factory.startListener(tokenVerifier, observer));
+    }
   }
 
   void closeResources() {

@@ -63,14 +63,14 @@ public final class QueryRoutes {
 
   private void answerQuery(Exchange exchange) throws IOException, InterruptedException {
     ReportQuery query =
-        requests.parseReport(exchange, readRequest(exchange, ReportRequests.ALLOW_PARTIAL));
+        requests.parseReport(
+            exchange.getPrincipal(), readRequest(exchange, ReportRequests.ALLOW_PARTIAL));
     boolean allowsPartial = ReportRequests.allowsPartial(exchange);
     boolean isJson = exchange.selectMediaType(JSON, CSV).equals(JSON);
-    try (CatalogNames names = requests.openNames(exchange, query)) {
+    try (CatalogNames names = requests.openNames(exchange.getPrincipal(), query)) {
       Report report =
           exchange.awaitResult(
-              service.execute(
-                  query, !responseMemory.hasCapacity(exchange.getPrincipal(), query.advertiser())));
+              responseMemory.executeReport(service, exchange.getPrincipal(), query));
       ReportMetadata metadata = ReportMetadata.of(report, names, allowsPartial);
       if (!isJson) {
         ReportHeaders.createHeaders(metadata).forEach(exchange::setHeader);
@@ -93,8 +93,9 @@ public final class QueryRoutes {
 
   private void suggestValues(Exchange exchange) throws IOException, InterruptedException {
     ReportQuery query =
-        SuggestionParser.parseRequest(readRequest(exchange), requests.createContext(exchange));
-    ReportRequests.checkAccess(exchange, query);
+        SuggestionParser.parseRequest(
+            readRequest(exchange), requests.createContext(exchange.getPrincipal()));
+    ReportRequests.checkAccess(exchange.getPrincipal(), query);
     Report report = exchange.awaitResult(service.execute(query));
     exchange.sendStream(200, JSON, output -> JsonReportWriter.writeValues(report, output));
   }

@@ -4,6 +4,7 @@ import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
 import com.caravel.adrollup.metadata.catalog.CurrencyHistory;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.query.CurrencyCheck;
 import com.caravel.adrollup.model.query.CurrencyPeriod;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -15,6 +16,7 @@ import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,11 +64,11 @@ public final class ReportRequests {
   /**
    * Throws {@code advertiser_forbidden} unless the token covers all advertisers of {@code query}.
    */
-  public static void checkAccess(Exchange exchange, ReportQuery query) {
+  public static void checkAccess(Principal principal, ReportQuery query) {
     if (query.getNamedAdvertisers().isEmpty()) {
-      exchange.getPrincipal().checkAdvertiser(null);
+      principal.checkAdvertiser(null);
     }
-    query.getNamedAdvertisers().forEach(exchange.getPrincipal()::checkAdvertiser);
+    query.getNamedAdvertisers().forEach(principal::checkAdvertiser);
   }
 
   public static boolean allowsPartial(Exchange exchange) {
@@ -80,8 +82,7 @@ public final class ReportRequests {
   }
 
   /** Returns the context of one request, which reads the catalog at most once. */
-  public RequestContext createContext(Exchange exchange) {
-    Principal principal = exchange.getPrincipal();
+  public RequestContext createContext(Principal principal) {
     return new RequestContext(
         environment.clock().getWallTimeMs(),
         readOnce(() -> readCurrencies(principal)),
@@ -91,18 +92,35 @@ public final class ReportRequests {
   }
 
   /** Parses the report {@code request}, and checks its advertisers and their currencies. */
-  public ReportQuery parseReport(Exchange exchange, RequestValue request) {
-    RequestContext context = createContext(exchange);
+  public ReportQuery parseReport(Principal principal, RequestValue request) {
+    return parseReport(principal, request, createContext(principal));
+  }
+
+  /** Works like the other overload, for requests that share one {@code context}. */
+  public static ReportQuery parseReport(
+      Principal principal, RequestValue request, RequestContext context) {
     ReportQuery query = ReportQueryParser.parseQuery(request, context);
-    checkAccess(exchange, query);
+    checkAccess(principal, query);
     return CurrencyCheck.checkQuery(query, context);
   }
 
   /** Returns the names for {@code query}, whose advertisers the caller has checked. */
-  public CatalogNames openNames(Exchange exchange, ReportQuery query)
+  public CatalogNames openNames(Principal principal, ReportQuery query)
       throws IOException, InterruptedException {
-    return new CatalogNames(
-        catalog, listAdvertisers(query), query, responseMemory, exchange.getPrincipal());
+    return new CatalogNames(catalog, listAdvertisers(query), query, responseMemory, principal);
+  }
+
+  /** Returns the catalog's names of the ids that {@code advertiser} has in {@code dimension}. */
+  public Map<Long, String> readNames(Principal principal, long advertiser, Dimension dimension) {
+    principal.checkAdvertiser(advertiser);
+    return readUnchecked(
+        () -> {
+          Map<Long, String> names = new HashMap<>();
+          for (long listed : catalog.listLocalAdvertisers(advertiser)) {
+            catalog.visitNames(listed, Set.of(dimension), (_, id, name) -> names.put(id, name));
+          }
+          return names;
+        });
   }
 
   /** Returns the source of {@link #openNames}, which visits advertisers in ascending order. */

@@ -2,6 +2,7 @@ package com.caravel.adrollup.server.query;
 
 import com.caravel.adrollup.model.query.QueryLimits;
 import com.caravel.adrollup.query.admission.AdmissionErrors;
+import com.caravel.adrollup.server.auth.Principal;
 import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.transport.MemoryBudget;
 import java.io.ByteArrayOutputStream;
@@ -11,7 +12,7 @@ import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 
 /** Bounds the memory of large query bodies and of what is parsed from them. Thread-safe. */
-final class RequestBodies {
+public final class RequestBodies {
   /** The body, its JSON tree, the filters, and their copies in messages. */
   private static final long HEAP_BYTES_PER_BODY_BYTE = 12;
 
@@ -29,7 +30,7 @@ final class RequestBodies {
    */
   static ByteBuffer readBody(Exchange exchange) throws IOException {
     InputStream input = exchange.openBody(QueryLimits.MAX_REQUEST_BYTES);
-    ResponseMemory.Reservation reservation = MEMORY.createReservation(exchange.getPrincipal());
+    ResponseMemory.Reservation reservation = createReservation(exchange.getPrincipal());
     exchange.setReleaseAction(reservation::close);
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     byte[] chunk;
@@ -41,7 +42,14 @@ final class RequestBodies {
     return ByteBuffer.wrap(body.toByteArray());
   }
 
-  private static void reserveMemory(ResponseMemory.Reservation reservation, long bodyBytes)
+  public static ResponseMemory.Reservation createReservation(Principal principal) {
+    return MEMORY.createReservation(principal);
+  }
+
+  /**
+   * Reserves the memory for requests of {@code bodyBytes} in all, or throws an OVERLOADED error.
+   */
+  public static void reserveMemory(ResponseMemory.Reservation reservation, long bodyBytes)
       throws InterruptedIOException {
     try {
       if (!reservation.awaitGrowth(HEAP_BYTES_PER_BODY_BYTE * bodyBytes, TIMEOUT_MS)) {

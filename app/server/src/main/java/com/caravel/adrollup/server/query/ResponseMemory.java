@@ -1,8 +1,11 @@
 package com.caravel.adrollup.server.query;
 
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.admission.AdmissionErrors;
 import com.caravel.adrollup.query.admission.FlowKeys;
+import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.server.auth.Principal;
 import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.transport.Clock;
@@ -11,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +37,8 @@ public final class ResponseMemory {
   private final Set<Reservation> waitingReservations = new HashSet<>();
 
   /** The tokens of the same advertisers are one caller, and each other token is one. */
-  private record Caller(Set<Long> advertisers, String subject, String tokenId) {
-    static Caller of(Principal principal) {
+  public record Caller(Set<Long> advertisers, String subject, String tokenId) {
+    public static Caller of(Principal principal) {
       return principal.advertisers().isEmpty()
           ? new Caller(Set.of(), principal.subject(), principal.tokenId())
           : new Caller(principal.advertisers(), "", "");
@@ -42,19 +46,37 @@ public final class ResponseMemory {
   }
 
   /** The memory of one response, which grows until it is closed. Not thread-safe. */
-  final class Reservation implements AutoCloseable {
+  public final class Reservation implements AutoCloseable {
     private final Caller caller;
+    private long flowKey;
+    private long reportBytes;
     private long countedBytes;
 
     private Reservation(Caller caller) {
       this.caller = caller;
     }
 
+    /** Lets the response hold {@code byteCount} bytes in all, or throws an OVERLOADED error. */
+    public void grow(long byteCount) {
+      if (!tryGrow(byteCount)) {
+        throw createOverloadError();
+      }
+    }
+
+    /** Counts the response's one report against the share of {@code advertiser}, if it is large. */
+    public void addReport(@Nullable Long advertiser, long byteCount) {
+      if (byteCount >= MIN_COUNTED_BYTES) {
+        flowKey = FlowKeys.getAdvertiserKey(advertiser);
+        reportBytes = byteCount;
+        reportBytesByFlow.merge(flowKey, byteCount, Long::sum);
+      }
+    }
+
     /** Returns whether the response may hold {@code byteCount} bytes in all. */
     boolean tryGrow(long byteCount) {
       if (byteCount > getUsableBytes()) {
         // The largest response leaves memory for its own names, which have another reservation.
-        long targetBytes = Math.min(byteCount, capacityBytes - getFairShareBytes());
+        long targetBytes = Math.min(byteCount, getMaxReservationBytes());
         if (targetBytes > countedBytes && !tryAddReservation(caller, countedBytes, targetBytes)) {
           return false;
         }
@@ -102,6 +124,9 @@ public final class ResponseMemory {
     public void close() {
       releaseBytes(caller, countedBytes);
       countedBytes = 0;
+      reportBytesByFlow.computeIfPresent(
+          flowKey, (_, bytes) -> bytes == reportBytes ? null : bytes - reportBytes);
+      reportBytes = 0;
     }
   }
 
@@ -117,15 +142,24 @@ public final class ResponseMemory {
       Exchange exchange, long byteCount, String contentType, Exchange.BodyWriter writer)
       throws IOException, InterruptedException {
     try (Reservation reservation = createReservation(exchange.getPrincipal())) {
-      if (!reservation.tryGrow(byteCount)) {
-        throw createOverloadError();
-      }
+      reservation.grow(byteCount);
       exchange.sendStream(200, contentType, writer);
     }
   }
 
-  Reservation createReservation(Principal principal) {
+  public Reservation createReservation(Principal principal) {
     return new Reservation(Caller.of(principal));
+  }
+
+  /** Returns the most that one reservation is counted with. */
+  public long getMaxReservationBytes() {
+    return capacityBytes - getFairShareBytes();
+  }
+
+  /** Starts {@code query}. A large one is refused if its response could not be held. */
+  public CompletableFuture<Report> executeReport(
+      QueryService service, Principal principal, ReportQuery query) {
+    return service.execute(query, !hasCapacity(principal, query.advertiser()));
   }
 
   /** Returns what the reports of one advertiser, or the names of one response, may hold. */
@@ -162,17 +196,11 @@ public final class ResponseMemory {
       exchange.sendStream(200, contentType, writer);
       return;
     }
-    long flowKey = FlowKeys.getAdvertiserKey(advertiser);
-    reportBytesByFlow.merge(flowKey, byteCount, Long::sum);
-    try {
-      sendResponse(
-          exchange,
-          byteCount,
-          contentType,
-          output -> ThrottledOutput.writeBody(writer, output, encodingPermits));
-    } finally {
-      reportBytesByFlow.computeIfPresent(
-          flowKey, (_, bytes) -> bytes == byteCount ? null : bytes - byteCount);
+    try (Reservation reservation = createReservation(exchange.getPrincipal())) {
+      reservation.addReport(advertiser, byteCount);
+      reservation.grow(byteCount);
+      exchange.sendStream(
+          200, contentType, output -> ThrottledOutput.writeBody(writer, output, encodingPermits));
     }
   }
 

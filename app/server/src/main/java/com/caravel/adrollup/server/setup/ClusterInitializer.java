@@ -8,6 +8,7 @@ import com.caravel.adrollup.model.settings.LatenessSettings;
 import com.caravel.adrollup.model.settings.ManagedSettings;
 import com.caravel.adrollup.model.settings.SettingChanges;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
@@ -180,6 +181,9 @@ public final class ClusterInitializer {
             options.dataDir().toAbsolutePath().toString(),
             url.getAuthority(),
             node.rpcAddress(),
+            node.role() == NodeRole.CENTRAL && options.sqlPort() != null
+                ? url.getHost() + ":" + options.sqlPort()
+                : null,
             "topology.json",
             "topology-key.jwk",
             "ca.crt",

@@ -19,8 +19,10 @@ import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +37,7 @@ final class EventChunkOperation
   private static final long CHUNK_COST_MICROS = 20_000;
 
   /** The chunks of one export are requested one at a time, with indexes from 0. */
-  record Request(long chunkIndex, EventSelector selector) {}
+  record Request(int exportIndex, long chunkIndex, EventSelector selector) {}
 
   /** One export's position in this replica's snapshot. Confined to the event loop. */
   private static final class ChunkReader {
@@ -51,8 +53,8 @@ final class EventChunkOperation
 
   private final EventLoop loop;
 
-  /** Each session pins its own snapshot. */
-  private final IdentityHashMap<StoreSnapshot, ChunkReader> readersBySnapshot =
+  /** Each session pins its own snapshot, and numbers its exports. */
+  private final IdentityHashMap<StoreSnapshot, Map<Integer, ChunkReader>> readersBySnapshot =
       new IdentityHashMap<>();
 
   EventChunkOperation(EventLoop loop) {
@@ -74,7 +76,10 @@ final class EventChunkOperation
               "Raw events before %s have expired, but from=%s"
                   .formatted(new Timestamp(rawFloorMs), new Timestamp(request.query().fromMs()))));
     }
-    ChunkReader reader = readersBySnapshot.computeIfAbsent(snapshot, ChunkReader::new);
+    ChunkReader reader =
+        readersBySnapshot
+            .computeIfAbsent(snapshot, _ -> new HashMap<>())
+            .computeIfAbsent(request.parameters().exportIndex(), _ -> new ChunkReader(snapshot));
     return CompletableFuture.completedFuture(
         new ShardTask<>(
             CHUNK_COST_MICROS,

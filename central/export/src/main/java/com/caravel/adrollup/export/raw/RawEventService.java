@@ -152,7 +152,7 @@ public final class RawEventService {
             QueryKind.BACKGROUND,
             attempt -> {
               LongFunction<CompletableFuture<List<ByteBuffer>>> reader =
-                  index -> readChunk(request, index, attempt.getSession());
+                  index -> readChunk(request, 0, index, attempt.getSession());
               return reader
                   .apply(0)
                   .thenComposeAsync(
@@ -169,9 +169,13 @@ public final class RawEventService {
     return opened;
   }
 
-  private CompletableFuture<List<ByteBuffer>> readChunk(
-      RawRequest request, long chunkIndex, ClusterSession session) {
-    var parameters = new EventChunkOperation.Request(chunkIndex, request.selector());
+  /**
+   * Reads a chunk of the export {@code exportIndex} of a background {@code session}, as {@link
+   * RawExport#readChunk} does. Chunks are read in order, from 0.
+   */
+  public CompletableFuture<List<ByteBuffer>> readChunk(
+      RawRequest request, int exportIndex, long chunkIndex, ClusterSession session) {
+    var parameters = new EventChunkOperation.Request(exportIndex, chunkIndex, request.selector());
     return Futures.composeOn(
         loop,
         () ->

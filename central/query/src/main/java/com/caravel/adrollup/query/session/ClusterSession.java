@@ -268,7 +268,7 @@ public final class ClusterSession {
     }
   }
 
-  boolean hasPendingCalls() {
+  public boolean hasPendingCalls() {
     return pendingCallCount > 0;
   }
 

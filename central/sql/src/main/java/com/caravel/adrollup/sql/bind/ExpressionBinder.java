@@ -242,7 +242,8 @@ final class ExpressionBinder {
     return Expression.Call.of(
         new SqlFunction(
             "." + access.fieldName(),
-            List.of(SqlType.RECORD), SqlType.INT4,
+            List.of(SqlType.RECORD),
+            SqlType.INT4,
             SqlFunction.Form.STRICT,
             call -> ((List<?>) call.get(0)).get(index)),
         List.of(record));

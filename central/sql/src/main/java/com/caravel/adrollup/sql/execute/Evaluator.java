@@ -203,7 +203,9 @@ final class Evaluator implements Frame {
       case STRICT, NULLABLE, SET -> {
         Object[] values = evaluateAll(arguments);
         Object result =
-            (call.function().form() != SqlFunction.Form.NULLABLE && Arrays.asList(values).contains(null)) ? null
+            (call.function().form() != SqlFunction.Form.NULLABLE
+                    && Arrays.asList(values).contains(null))
+                ? null
                 : call.function().body().apply(new Arguments(values, context));
         Values.checkLength(result instanceof String text ? text.length() : 0);
         yield result;

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.sql.function;
 
-import java.util.ArrayList;
 import com.caravel.adrollup.sql.error.SqlException;
 import com.caravel.adrollup.sql.error.SqlState;
 import com.caravel.adrollup.sql.type.Casts;
@@ -8,6 +7,7 @@ import com.caravel.adrollup.sql.type.ObjectReference;
 import com.caravel.adrollup.sql.type.SqlType;
 import com.caravel.adrollup.sql.type.TextFormat;
 import com.caravel.adrollup.sql.type.Values;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -98,7 +98,10 @@ final class GenericFunctions {
                   IntStream.range(0, call.getCount())
                       .mapToObj(call::find)
                       .filter(Objects::nonNull)
-                      .max(name.equals("least") ? Collections.reverseOrder(Values::compareValues) : Values::compareValues)
+                      .max(
+                          name.equals("least")
+                              ? Collections.reverseOrder(Values::compareValues)
+                              : Values::compareValues)
                       .orElse(null));
       case "||" ->
           types.size() == 2
@@ -265,29 +268,45 @@ final class GenericFunctions {
               call ->
                   LongStream.rangeClosed(1, call.getLong(1) == 1 ? call.getList(0).size() : 0)
                       .iterator());
-      case "_pg_expandarray/1" -> new SqlFunction(name, List.of(SqlType.INT4_ARRAY),
+      case "_pg_expandarray/1" ->
+          new SqlFunction(
+              name,
+              List.of(SqlType.INT4_ARRAY),
               SqlType.RECORD,
               SqlFunction.Form.SET,
               call ->
                   IntStream.range(0, call.getList(0).size())
                       .mapToObj(index -> Arrays.asList(call.getList(0).get(index), index + 1L))
                       .iterator());
-      case "||/2" -> createConcatenation(types.stream().map(type -> type == SqlType.UNKNOWN ? array : type).toList());
+      case "||/2" ->
+          createConcatenation(
+              types.stream().map(type -> type == SqlType.UNKNOWN ? array : type).toList());
       default -> null;
     };
   }
 
   /** A null array counts as empty, and an operand that is not an array as one element. */
   private static SqlFunction createConcatenation(List<SqlType> types) {
-    SqlType element = findCommonType(types.stream().map(type -> type.isArray() ? type.getElementType() : type).toList());
-    return createNullable("||", types.stream().map(type -> type.isArray() ? element.getArrayType() : element).toList(), element.getArrayType(), call -> {
-      List<@Nullable Object> elements = new ArrayList<>();
-      for (int index = 0; index < types.size(); index++) {
-        elements.addAll(!types.get(index).isArray() ? Collections.singletonList(call.find(index)) : call.find(index) == null ? List.of() : call.getList(index));
-      }
-      Values.checkLength(elements.size());
-      return (elements.isEmpty() && call.find(0) == null && call.find(1) == null) ? null : elements;
-    });
+    SqlType element =
+        findCommonType(
+            types.stream().map(type -> type.isArray() ? type.getElementType() : type).toList());
+    return createNullable(
+        "||",
+        types.stream().map(type -> type.isArray() ? element.getArrayType() : element).toList(),
+        element.getArrayType(),
+        call -> {
+          List<@Nullable Object> elements = new ArrayList<>();
+          for (int index = 0; index < types.size(); index++) {
+            elements.addAll(
+                !types.get(index).isArray()
+                    ? Collections.singletonList(call.find(index))
+                    : call.find(index) == null ? List.of() : call.getList(index));
+          }
+          Values.checkLength(elements.size());
+          return (elements.isEmpty() && call.find(0) == null && call.find(1) == null)
+              ? null
+              : elements;
+        });
   }
 
   private static String castToText(Arguments call, int index, List<SqlType> types) {

@@ -14,7 +14,9 @@ public record Ordering(Expression key, boolean isDescending, boolean hasNullsFir
         int order = Values.compareValues(left[index], right[index]);
         if (order != 0) {
           Ordering ordering = orderings.get(index);
-          boolean isReversed = (left[index] == null || right[index] == null) ? ordering.hasNullsFirst
+          boolean isReversed =
+              (left[index] == null || right[index] == null)
+                  ? ordering.hasNullsFirst
                   : ordering.isDescending;
           return isReversed ? -order : order;
         }

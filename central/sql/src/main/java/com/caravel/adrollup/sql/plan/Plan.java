@@ -1,6 +1,5 @@
 package com.caravel.adrollup.sql.plan;
 
-import java.util.function.Predicate;
 import com.caravel.adrollup.sql.catalog.EventColumn;
 import com.caravel.adrollup.sql.catalog.Table;
 import com.caravel.adrollup.sql.parse.QuerySyntax;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -152,7 +152,8 @@ record EventSelection(
                 && !test.isAll()
                 && test.comparison().name().equals("=");
     if (!isEquality
-        || !scan.isColumn(condition.listOperands().getFirst(), column -> column.kind() == EventColumn.Kind.ID)
+        || !scan.isColumn(
+            condition.listOperands().getFirst(), column -> column.kind() == EventColumn.Kind.ID)
         || scan.isReadBy(condition.listOperands().getLast())) {
       return null;
     }

@@ -107,9 +107,7 @@ final class FilterCompiler {
                   outcome)
               : compileBound(first, call.function().name(), last, outcome);
       case "IS NULL" ->
-          scan.isColumn(first, EventColumn::isNeverNull)
-              ? createConstant(!outcome)
-              : null;
+          scan.isColumn(first, EventColumn::isNeverNull) ? createConstant(!outcome) : null;
       case "~~", "starts_with" ->
           !scan.isReadBy(last) && frame.evaluate(last) instanceof String pattern
               ? compilePattern(scan.findColumn(first), pattern, call.hasName("~~"), outcome)

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.sql.report;
 
-import java.util.HashSet;
 import com.caravel.adrollup.sql.function.Functions;
 import com.caravel.adrollup.sql.plan.Expression;
 import com.caravel.adrollup.sql.plan.Frame;
@@ -9,6 +8,7 @@ import com.caravel.adrollup.sql.type.SqlType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -29,7 +29,7 @@ final class GroupTotals {
   private final LongSupplier eventCount;
   private final List<Expression> perEventExpressions = new ArrayList<>();
   private final Set<Integer> readSumIds = new HashSet<>();
- private boolean readsEventCount;
+  private boolean readsEventCount;
 
   /** Gives a BigDecimal, a Double for a floating-point expression, or null. */
   @FunctionalInterface
@@ -49,17 +49,17 @@ final class GroupTotals {
   }
 
   Set<Integer> getReadSumIds() {
- return readSumIds;
- }
+    return readSumIds;
+  }
 
- boolean readsEventCount() {
+  boolean readsEventCount() {
     return readsEventCount;
   }
 
   Total compileTotal(Expression value) {
     if (value instanceof Expression.Column column && summedIds.contains(column.id())) {
       readSumIds.add(column.id());
- return () -> frame.evaluate(column);
+      return () -> frame.evaluate(column);
     }
     Total linear =
         value instanceof Expression.Call call && call.readsAny(summedIds)

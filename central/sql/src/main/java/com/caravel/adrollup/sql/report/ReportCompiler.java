@@ -57,7 +57,7 @@ public final class ReportCompiler {
   private final Expression.Column eventCountColumn;
 
   private boolean readsEventCount;
- private Set<Integer> readSumIds = Set.of();
+  private Set<Integer> readSumIds = Set.of();
 
   private ReportCompiler(
       EventReader reader, Frame frame, Plan.Aggregate aggregate, Plan.EventScan scan) {
@@ -138,7 +138,7 @@ public final class ReportCompiler {
     }
     Set<Integer> readIds = new HashSet<>(readSumIds);
     perEventExpressions.forEach(value -> value.visitColumns(readIds::add));
-    
+
     GroupScan groups =
         new GroupScan(
             reader,
@@ -325,7 +325,7 @@ public final class ReportCompiler {
     }
     perEventExpressions.addAll(totals.listPerEventExpressions());
     readsEventCount |= totals.readsEventCount();
- readSumIds = totals.getReadSumIds();
+    readSumIds = totals.getReadSumIds();
     return true;
   }
 

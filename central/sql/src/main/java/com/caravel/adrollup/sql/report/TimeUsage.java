@@ -157,7 +157,8 @@ final class TimeUsage {
     }
     return call.hasName("date_trunc")
         ? buckets.grain() != null
-            && TimeFields.normalizeField(Objects.requireNonNullElse(findText(call, 0), "")).equals(buckets.grain().getFieldName())
+            && TimeFields.normalizeField(Objects.requireNonNullElse(findText(call, 0), ""))
+                .equals(buckets.grain().getFieldName())
         : call.hasName(Functions.CAST, "date")
             && call.type() == SqlType.DATE
             && buckets.grain() == TimeGrain.DAY;

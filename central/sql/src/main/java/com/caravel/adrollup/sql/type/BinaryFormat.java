@@ -43,7 +43,8 @@ public final class BinaryFormat {
               type.getLength());
       case BigDecimal number -> encodeNumeric(number);
       case LocalDate date ->
-          encodeInteger(Numerics.checkInteger(date.toEpochDay() - EPOCH_DAY, SqlType.INT4), Integer.BYTES);
+          encodeInteger(
+              Numerics.checkInteger(date.toEpochDay() - EPOCH_DAY, SqlType.INT4), Integer.BYTES);
       case LocalDateTime time -> encodeValue(time.toInstant(ZoneOffset.UTC), type);
       case Instant time -> encodeInteger(DateTimes.toEpochMicros(time) - EPOCH_MICROS, Long.BYTES);
       case Interval interval ->

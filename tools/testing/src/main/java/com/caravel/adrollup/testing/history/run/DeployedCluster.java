@@ -91,6 +91,7 @@ final class DeployedCluster extends TargetCluster {
         node.zone().isEmpty() ? null : node.zone(),
         node.url(),
         null,
+        null,
         "");
   }
 
