@@ -71,6 +71,9 @@ public final class SteadyCommand implements Callable<Integer> {
   @Option(names = "--page-urls", description = "Uses page URLs as placements.")
   private boolean hasPageUrls;
 
+  @Option(names = "--backfill-days", description = "Spreads 500 further events a second over this many past days during the timed periods, and measures freshness.")
+  private int backfillDayCount;
+
   @Option(names = "--period", defaultValue = "60s", description = "Time between reconciliations.")
   private Duration period;
 
@@ -145,8 +148,8 @@ public final class SteadyCommand implements Callable<Integer> {
                     node -> node.role() == NodeRole.CENTRAL, cluster.tokens().admin()),
                 TIMEOUT,
                 TIMEOUT);
-        IngestDriver driver = new IngestDriver(client, new Catalog(seed, hasPageUrls), batchSize)) {
-      client.setColumnar(isColumnar);
+        IngestDriver driver = new IngestDriver(client, new Catalog(seed, hasPageUrls), batchSize);
+ WideBackfill backfill = new WideBackfill(client, backfillDayCount)) { client.setColumnar(isColumnar);
       List<CpuSample> samples = new ArrayList<>(List.of(CpuSample.read(cluster, 0)));
       long startNanos = System.nanoTime();
       // Interpreted code cannot carry the full rate, and the backlog would fill the driver's heap.
@@ -155,7 +158,8 @@ public final class SteadyCommand implements Callable<Integer> {
         Thread.sleep(period.dividedBy(RAMP_STEP_COUNT));
       }
       for (int index = 1; index <= warmupPeriodCount + periodCount; index++) {
-        TimeUnit.NANOSECONDS.sleep(startNanos + index * period.toNanos() - System.nanoTime());
+        if (backfillDayCount > 0 && index == warmupPeriodCount + 1) { backfill.start(); }
+TimeUnit.NANOSECONDS.sleep(startNanos + index * period.toNanos() - System.nanoTime());
         reconcileCluster(central);
         samples.add(CpuSample.read(cluster, driver.getEventCount()));
         printCosts("Period " + index, samples.get(index - 1), samples.getLast());
@@ -171,7 +175,7 @@ public final class SteadyCommand implements Callable<Integer> {
                   .skip(samples.get(warmupPeriodCount).eventCount() / batchSize)
                   .map(IngestDriver.Sample::timing),
               99));
-      checkEventCount(client, driver.getEventCount());
+      checkEventCount(client, driver.getEventCount() + backfill.finishSending(TIMEOUT));
     }
   }
 
