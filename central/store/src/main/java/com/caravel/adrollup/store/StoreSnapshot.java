@@ -94,6 +94,17 @@ public interface StoreSnapshot extends ScanSource, AutoCloseable {
   @Nullable AddedRows recountAddedRows(long fromMs, long toMs, Set<String> verifiedFiles);
 
   /**
+   * Returns the time in one hour from which reading all rows costs less than {@link
+   * #recountAddedRows}, and before which it costs more. Reads no file.
+   */
+  long findAddedRangeStartMs(long hourStartMs, Set<String> verifiedFiles);
+
+  /**
+   * Computes the digest of the rows in [fromMs, toMs) of the named segments. Call it on a worker.
+   */
+  RowDigest computeSegmentDigest(long fromMs, long toMs, Set<String> fileNames);
+
+  /**
    * Lists the rollups of one UTC day whose raw rows have not expired, except those in skippedFiles.
    * Call it on a worker.
    */

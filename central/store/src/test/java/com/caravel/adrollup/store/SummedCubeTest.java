@@ -7,9 +7,9 @@ import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.store.compaction.CompactionPolicy;
 import com.caravel.adrollup.store.cube.CubeFactory;
 import com.caravel.adrollup.store.cube.CubeFile;
-import com.caravel.adrollup.store.cube.CubeInput;
 import com.caravel.adrollup.store.cube.CubeLimits;
 import com.caravel.adrollup.store.cube.RememberedPlans;
 import com.caravel.adrollup.store.file.CorruptionListener;
@@ -39,15 +39,23 @@ class SummedCubeTest {
 
   /** Segments of 400 rows are large in the first setting, and merged in the second. */
   @ParameterizedTest
-  @CsvSource({"1, 2400, 2", "2, 6000, 2", "3, 2400, 4", "4, 6000, 4"})
-  void everyTierEqualsItsRawRows(int seed, String segmentRows, String minSectionRows) {
+  @CsvSource({
+    "1, 2400, 2, 0s",
+    "2, 6000, 2, 0s",
+    "3, 2400, 4, 0s",
+    "4, 6000, 4, 0s",
+    "5, 2400, 2, 1s"
+  })
+  void everyTierEqualsItsRawRows(
+      int seed, String segmentRows, String minSectionRows, String cutoffPeriod) {
     SplittableRandom random = new SplittableRandom(seed);
     StoreFixture fixture =
         new StoreFixture(
             seed,
             Settings.DEFAULTS
                 .with(StoreSettings.ROLLUP_MIN_ROWS.key(), minSectionRows)
-                .with(StoreSettings.SEGMENT_ROWS.key(), segmentRows));
+                .with(StoreSettings.SEGMENT_ROWS.key(), segmentRows)
+                .with(StoreSettings.CUTOFF_PERIOD.key(), cutoffPeriod));
     List<Event> events = new ArrayList<>();
     Set<String> verifiedFiles = new HashSet<>();
     for (int flush = 0; flush < FLUSH_COUNT; flush++) {
@@ -60,6 +68,10 @@ class SummedCubeTest {
       if (flush % 13 == 12) {
         added.add(events.getLast().toBuilder().setRevision(1).setCampaign(100 + flush).build());
         added.add(events.get(events.size() - 2).withSavedAtMs(DAY_START_MS));
+      }
+      if (flush % 4 == 3) {
+        added.add(
+            added.getFirst().toBuilder().setEventTimeMs(DAY_START_MS + flush * 2_000_000L).build());
       }
       events.addAll(added);
       fixture.foldEvents(flush, added);
@@ -98,14 +110,21 @@ class SummedCubeTest {
     // Every input has the first segment's cube, so only a build that sums them differs from the
     // rows.
     CubeFile firstCube = cubes.buildCube(segments.subList(0, 1));
-    List<CubeInput> inputs =
-        segments.stream().map(segment -> new CubeInput(List.of(segment), firstCube)).toList();
+    List<Partition> inputs =
+        segments.stream().map(segment -> new Partition(List.of(segment), firstCube, 0)).toList();
+    CompactionPolicy policy = new CompactionPolicy(4000, 16, /* hasServingTables= */ false);
+    CubeFile sum =
+        cubes.buildCube(segments.subList(0, 4), policy.selectSummedInputs(inputs.subList(0, 4)));
 
-    assertThat(sumCosts(cubes.buildCube(segments.subList(0, 4), inputs.subList(0, 4)), segments))
-        .isEqualTo(4 * sumCosts(firstCube, segments));
-    assertThat(sumCosts(cubes.buildCube(segments, inputs), segments))
-        .isEqualTo(sumCosts(cubes.buildCube(segments), segments))
-        .isNotEqualTo(segments.size() * sumCosts(firstCube, segments));
+    assertThat(sumCosts(sum, segments))
+        .isEqualTo(4 * sumCosts(firstCube, segments))
+        .isNotEqualTo(sumCosts(cubes.buildCube(segments.subList(0, 4)), segments));
+    List<Partition> tier = new ArrayList<>(inputs.subList(4, 30));
+    tier.add(new Partition(segments.subList(0, 4), sum, 0));
+    assertThat(policy.selectSummedInputs(tier)).isEmpty();
+    assertThat(
+            new CompactionPolicy(4000, 16, /* hasServingTables= */ true).selectSummedInputs(tier))
+        .hasSameSizeAs(tier);
   }
 
   /** Returns the cost in the smallest table of the advertiser's impressions. */

@@ -3,6 +3,7 @@ package com.caravel.adrollup.reconcile;
 import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.store.ExportRequest;
 import com.caravel.adrollup.store.HourDigest;
+import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.RowHashes;
 import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.StoreSnapshot;
@@ -28,11 +29,7 @@ final class RawRowVerifier {
   static @Nullable String findDiscrepancy(StoreSnapshot snapshot, List<HourDigest> hours) {
     long fromMs = hours.getFirst().hourStartMs();
     long toMs = Hours.getHourRange(hours.getLast().hourStartMs()).toMs();
-    RawRowVerifier actual = new RawRowVerifier();
-    snapshot.visitHashes(ExportRequest.ofTimeRange(fromMs, toMs), actual::addRows);
-    snapshot.visitSupersededHashes(
-        ExportRequest.ofTimeRange(fromMs, toMs),
-        rows -> actual.digest += rows.sumDigestTerms(/* areSuperseded= */ true));
+    RawRowVerifier actual = readRows(snapshot, fromMs, toMs);
     long expectedCount = hours.stream().mapToLong(HourDigest::rowCount).sum();
     long expectedDigest = hours.stream().mapToLong(HourDigest::digest).sum();
     long reportedCount = countReportedEvents(snapshot, fromMs, toMs);
@@ -51,6 +48,26 @@ final class RawRowVerifier {
             expectedCount,
             expectedDigest,
             reportedCount);
+  }
+
+  /**
+   * Returns the number of distinct identities in [fromMs, toMs) and the digest of their rows, or
+   * null if reports count another number.
+   */
+  static @Nullable RowDigest recountRange(StoreSnapshot snapshot, long fromMs, long toMs) {
+    RawRowVerifier actual = readRows(snapshot, fromMs, toMs);
+    return actual.identityCount - actual.voidCount == countReportedEvents(snapshot, fromMs, toMs)
+        ? new RowDigest(actual.identityCount, actual.digest)
+        : null;
+  }
+
+  private static RawRowVerifier readRows(StoreSnapshot snapshot, long fromMs, long toMs) {
+    RawRowVerifier actual = new RawRowVerifier();
+    snapshot.visitHashes(ExportRequest.ofTimeRange(fromMs, toMs), actual::addRows);
+    snapshot.visitSupersededHashes(
+        ExportRequest.ofTimeRange(fromMs, toMs),
+        rows -> actual.digest += rows.sumDigestTerms(/* areSuperseded= */ true));
+    return actual;
   }
 
   static long countReportedEvents(StoreSnapshot snapshot, long fromMs, long toMs) {

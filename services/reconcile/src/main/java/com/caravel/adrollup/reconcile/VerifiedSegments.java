@@ -15,17 +15,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Remembers the segments in which a store's hours last passed their recount. Late events change
  * every open hour between two passes, which then read only the added rows and their milliseconds.
- * That shortcut can only accept: a recount of all rows decides whatever it does not. A restart
- * forgets the segments. Thread-safe.
+ * The present hour grows at its end, from where they read all rows. That shortcut can only accept:
+ * a recount of all rows decides whatever it does not. A restart forgets the segments. Thread-safe.
  */
 public final class VerifiedSegments {
-  /** Checking an added row costs about as much as recounting this many rows in sequence. */
-  private static final int ROWS_PER_ADDED_ROW = 16;
 
   private final NavigableMap<Long, Set<String>> filesByHour = new ConcurrentSkipListMap<>();
 
-  /** Consecutive hours that share verifiedFiles, which is empty if all their rows are read. */
-  private record Span(List<HourDigest> hours, Set<String> verifiedFiles) {}
+  /**
+   * Consecutive hours that share verifiedFiles, which is empty if all their rows are read.
+   *
+   * @param denseFromMs all rows from this time on are read; Long.MAX_VALUE unless there is one hour
+   */
+  private record Span(List<HourDigest> hours, Set<String> verifiedFiles, long denseFromMs) {}
 
   /**
    * Describes the first discrepancy in hours, which are all stored hours of some range of one day,
@@ -42,7 +44,9 @@ public final class VerifiedSegments {
     Set<String> files = Set.copyOf(digestsByFile.keySet());
     filesByHour.headMap(snapshot.getRetention().rawFloorMs()).clear();
     for (Span span :
-        isFull ? List.of(new Span(hours, Set.of())) : divideHours(hours, digestsByFile)) {
+        isFull
+            ? List.of(new Span(hours, Set.of(), Long.MAX_VALUE))
+            : divideHours(snapshot, hours, digestsByFile)) {
       if (span.verifiedFiles().isEmpty() || !acceptsAddedRows(snapshot, span, digestsByFile)) {
         String discrepancy = RawRowVerifier.findDiscrepancy(snapshot, span.hours());
         if (discrepancy != null) {
@@ -56,16 +60,23 @@ public final class VerifiedSegments {
   }
 
   private List<Span> divideHours(
-      List<HourDigest> hours, Map<String, List<HourDigest>> digestsByFile) {
+      StoreSnapshot snapshot, List<HourDigest> hours, Map<String, List<HourDigest>> digestsByFile) {
     List<Span> spans = new ArrayList<>();
     for (HourDigest hour : hours) {
       Set<String> files = filesByHour.getOrDefault(hour.hourStartMs(), Set.of());
       long addedCount = computeAddedDigest(List.of(hour), files, digestsByFile).rowCount();
-      if (addedCount * ROWS_PER_ADDED_ROW > hour.rowCount()) {
+      long denseFromMs =
+          addedCount * AddedRows.ROWS_PER_ADDED_ROW > hour.rowCount()
+              ? snapshot.findAddedRangeStartMs(hour.hourStartMs(), files)
+              : Long.MAX_VALUE;
+      if (files.isEmpty() || denseFromMs == hour.hourStartMs()) {
         files = Set.of();
+        denseFromMs = Long.MAX_VALUE;
       }
-      if (spans.isEmpty() || !spans.getLast().verifiedFiles().equals(files)) {
-        spans.add(new Span(new ArrayList<>(), files));
+      if (spans.isEmpty()
+          || !spans.getLast().verifiedFiles().equals(files)
+          || spans.getLast().denseFromMs() != denseFromMs) {
+        spans.add(new Span(new ArrayList<>(), files, denseFromMs));
       }
       spans.getLast().hours().add(hour);
     }
@@ -75,13 +86,25 @@ public final class VerifiedSegments {
   private static boolean acceptsAddedRows(
       StoreSnapshot snapshot, Span span, Map<String, List<HourDigest>> digestsByFile) {
     var range = Hours.getEnclosingRange(span.hours());
-    AddedRows added = snapshot.recountAddedRows(range.fromMs(), range.toMs(), span.verifiedFiles());
-    return added != null
+    long sparseToMs = Math.min(range.toMs(), span.denseFromMs());
+    AddedRows added = snapshot.recountAddedRows(range.fromMs(), sparseToMs, span.verifiedFiles());
+    if (added == null
+        || added.totalEventCount()
+            != RawRowVerifier.countReportedEvents(snapshot, range.fromMs(), sparseToMs)) {
+      return false;
+    }
+    RowDigest expected = computeAddedDigest(span.hours(), span.verifiedFiles(), digestsByFile);
+    if (sparseToMs == range.toMs()) {
+      return added.digest().equals(expected);
+    }
+    RowDigest dense = RawRowVerifier.recountRange(snapshot, sparseToMs, range.toMs());
+    return dense != null
         && added
             .digest()
-            .equals(computeAddedDigest(span.hours(), span.verifiedFiles(), digestsByFile))
-        && added.totalEventCount()
-            == RawRowVerifier.countReportedEvents(snapshot, range.fromMs(), range.toMs());
+            .plus(dense)
+            .equals(
+                expected.plus(
+                    snapshot.computeSegmentDigest(sparseToMs, range.toMs(), span.verifiedFiles())));
   }
 
   /** Returns the sum of the digests of hours, less what files record for them. */

@@ -9,6 +9,7 @@ import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.SimulatedMachine;
 import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.ExportRequest;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSettings;
@@ -98,6 +99,38 @@ class VerifiedSegmentsTest {
     assertThat(findDiscrepancy()).isNotNull();
   }
 
+  @Test
+  void readsAGrowingHourOnlyFromItsNewRows() {
+    for (int step = 1; step <= 3; step++) {
+      List<Event> events = createLaterEvents(step);
+      simulation.await(store.flush());
+      flushEvents(events);
+      foldEvents(
+          List.of(
+              createEvent(step).toBuilder().setRevision(1).build(),
+              events.getFirst().toBuilder().setRevision(1).setVoid(true).build()));
+
+      assertThat(findDiscrepancy()).isNull();
+    }
+    assertThat(fullRecountCount).isOne();
+  }
+
+  /** The first copy precedes the range of the new rows, and the second is in it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, EVENT_COUNT - 1})
+  void findsASecondCopyInAGrowingHour(int index) throws IOException {
+    List<Manifest.PartitionEntry> verified = readManifest().partitions();
+    flushEvents(createLaterEvents(1));
+    String path = "store/" + verified.getFirst().segments().getFirst().name();
+    byte[] bytes = machine.getDisk().readAll(path);
+    changePartitions(partitions -> partitions.removeAll(verified));
+    flushEvents(List.of(createEvent(index)));
+    machine.getDisk().writeAtomically(path, bytes);
+    changePartitions(partitions -> partitions.addAll(verified));
+
+    assertThat(findDiscrepancy()).contains("%d identities".formatted(2 * EVENT_COUNT));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void findsAMissingRowByItsRetraction(boolean isRetractionVerified) throws IOException {
@@ -137,7 +170,10 @@ class VerifiedSegmentsTest {
                   StoreSnapshot.class.getClassLoader(),
                   new Class<?>[] {StoreSnapshot.class},
                   (_, method, arguments) -> {
-                    fullRecountCount += method.getName().equals("visitHashes") ? 1 : 0;
+                    if (method.getName().equals("visitHashes")
+                        && ((ExportRequest) arguments[0]).fromMs() <= Simulation.START_TIME_MS) {
+                      fullRecountCount++;
+                    }
                     return method.invoke(snapshot, arguments);
                   });
       return segments.findDiscrepancy(
@@ -166,6 +202,18 @@ class VerifiedSegmentsTest {
   private void flushEvents(List<Event> events) {
     foldEvents(events);
     simulation.await(store.flush());
+  }
+
+  /** Returns EVENT_COUNT events that overlap the last 10 ms of those of the previous step. */
+  private static List<Event> createLaterEvents(int step) {
+    return IntStream.range(0, EVENT_COUNT)
+        .mapToObj(index -> createEvent(step * EVENT_COUNT + index))
+        .map(
+            event ->
+                event.toBuilder()
+                    .setEventTimeMs(event.eventTimeMs() + step * (EVENT_COUNT / 3L - 10))
+                    .build())
+        .toList();
   }
 
   /** Events whose indexes differ by EVENT_COUNT share a millisecond. */

@@ -1,6 +1,9 @@
 package com.caravel.adrollup.store.compaction;
 
 import com.caravel.adrollup.store.Grain;
+import com.caravel.adrollup.store.cube.CubeFactory;
+import com.caravel.adrollup.store.cube.CubeFile;
+import com.caravel.adrollup.store.cube.CubeInput;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Partition;
 import java.time.Duration;
@@ -17,8 +20,16 @@ import java.util.function.ToLongFunction;
  * ones, such as those of a full memtable, are not rewritten; they only get a common cube. A cube
  * sums those of its inputs, until it is so much larger that it needs other tables.
  * journal/cube-compaction.md models the tiers, and journal/summed-cubes.md measures them.
+ *
+ * @param hasServingTables whether large open days have them, so that few reports read their cubes
  */
-public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
+public record CompactionPolicy(int maxSegmentRows, int minRollupRows, boolean hasServingTables) {
+  /**
+   * Sums lack the finer rollups that more rows pay for, so a partition of this many times the rows
+   * for which its inputs' tables were chosen gets its cube from raw rows.
+   */
+  private static final int MAX_SUMMED_GROWTH = 24;
+
   /** While a day receives rows, a merge must be this many times its largest input. */
   private static final double BUSY_GROWTH_FACTOR = 8;
 
@@ -99,7 +110,11 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
                 selectFirst(
                     groupByTime(listWithoutCube(large)),
                     group -> selectFirstCube(group, isOverdue.or(_ -> hasManyRawRows))))
-        .or(() -> selectFirst(denseGroups, group -> selectFirstCube(group, isOverdue)))
+        .or(
+            () ->
+                selectFirst(
+                    denseGroups,
+                    group -> selectFirstCube(group, isOverdue).map(this::mergeIfLarge)))
         .or(() -> selectFirstCube(sparse, isOverdue))
         .or(
             () ->
@@ -107,6 +122,19 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
                     selectCubeTier(
                         filterPartitions(large, partition -> partition.hasCube()),
                         BUSY_GROWTH_FACTOR)));
+  }
+
+  /**
+   * Segments that would soon be merged anyway are merged before their first cube, which saves a
+   * sum.
+   */
+  private CompactionJob mergeIfLarge(CompactionJob job) {
+    long rowCount = Partition.countRows(job.inputs());
+    return rowCount >= maxSegmentRows / FIRST_ROLLUP_DIVISOR
+            && rowCount <= maxSegmentRows
+            && job.inputs().size() > 1
+        ? new CompactionJob(job.inputs(), CompactionJob.Kind.MERGE_SEGMENTS)
+        : job;
   }
 
   /** Leaves the newest inputs for a later merge if the cube of the others is then only a sum. */
@@ -172,6 +200,29 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
         && age.hasEnded()
         && age.isStable()
         && otherRowCount * age.stablePeriodCount() >= largestRowCount;
+  }
+
+  /**
+   * Returns the inputs of a cube of partitions that sums theirs, or none if it should read all
+   * rows.
+   */
+  public List<CubeInput> selectSummedInputs(List<Partition> partitions) {
+    List<CubeInput> inputs =
+        partitions.stream()
+            .map(
+                input ->
+                    new CubeInput(
+                        input.segments(), input.rollups() instanceof CubeFile cube ? cube : null))
+            .toList();
+    long rowCount = Partition.countRows(partitions);
+    long plannedRowCount = CubeInput.getMeanPlannedRowCount(inputs);
+    boolean isSummed =
+        hasServingTables && rowCount > maxSegmentRows
+            ? plannedRowCount > 0
+            : rowCount <= MAX_SUMMED_GROWTH * plannedRowCount
+                && Partition.findMaxTimeMs(partitions) - Partition.findMinTimeMs(partitions)
+                    < CubeFactory.MIN_DAY_SPAN_MS;
+    return isSummed ? inputs : List.of();
   }
 
   /** Returns whether all partitions of a day should be sealed, for the first time or again. */

@@ -5,7 +5,6 @@ import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.cube.CubeFactory;
-import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.cube.CubeInput;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.error.CorruptStoreException;
@@ -41,7 +40,7 @@ public record JobRunner(
           switch (job.kind()) {
             case MERGE_SEGMENTS, MERGE_SEGMENTS_ONLY -> mergeSegments(job, writer);
             case BUILD_CUBE ->
-                List.of(buildCube(job.inputs(), listCubeInputs(job.inputs()), writer));
+                List.of(buildCube(job.inputs(), policy.selectSummedInputs(job.inputs()), writer));
             case PURGE -> purgePartition(job.inputs().getFirst(), writer);
             case EXPIRE_SEGMENTS -> expirePartitions(job.inputs(), writer);
             case DELETE_CUBES ->
@@ -60,7 +59,7 @@ public record JobRunner(
         writeMergedSegments(Partition.listSegments(job.inputs()), policy.maxSegmentRows(), writer),
         job.kind() == CompactionJob.Kind.MERGE_SEGMENTS,
         job.inputs().stream().allMatch(this::keepsEvents)
-            ? listCubeInputs(job.inputs())
+            ? policy.selectSummedInputs(job.inputs())
             : List.of(),
         writer);
   }
@@ -73,15 +72,6 @@ public record JobRunner(
             .filter(segment -> segment.getMetadata().retractionCount() > 0)
             .flatMapToInt(segment -> segment.listSections(buffers))
             .allMatch(sectionId -> Sections.getEventWeight(sectionId) >= 0);
-  }
-
-  private static List<CubeInput> listCubeInputs(List<Partition> partitions) {
-    return partitions.stream()
-        .map(
-            input ->
-                new CubeInput(
-                    input.segments(), input.rollups() instanceof CubeFile cube ? cube : null))
-        .toList();
   }
 
   private List<Partition> purgePartition(Partition input, PartitionWriter writer)

@@ -18,7 +18,6 @@ import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.segment.TableScan;
 import java.io.Closeable;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -44,19 +43,11 @@ final class CubeBuilder implements Closeable {
   private static final int MIN_SCATTERED_SEGMENT_COUNT = 32;
 
   /**
-   * Sums lack the finer rollups that more rows pay for, so a partition of this many times the rows
-   * for which its inputs' tables were chosen is built from raw rows.
-   */
-  private static final int MAX_SUMMED_GROWTH = 24;
-
-  /**
    * A summed section samples one row in this many, and any other large one in four times as many.
    */
   private static final int ROWS_PER_SAMPLE = 64;
 
   private static final int MIN_SUMMED_SAMPLE_ROWS = 2048;
-
-  private static final long MIN_DAY_SPAN_MS = Duration.ofHours(12).toMillis();
 
   private final StoreDirectory storeDirectory;
   private final CubeLimits limits;
@@ -92,7 +83,7 @@ final class CubeBuilder implements Closeable {
       SpillArena arena,
       DataFileWriter file,
       List<Segment> segments,
-      List<CubeInput> candidates) {
+      List<CubeInput> summedInputs) {
     storeDirectory = factory.directory();
     limits = factory.limits();
     tasks = factory.createTasks();
@@ -113,21 +104,16 @@ final class CubeBuilder implements Closeable {
             .flatMapToLong(metadata -> LongStream.of(metadata.minTimeMs(), metadata.maxTimeMs()))
             .summaryStatistics();
     dayStartMs = Grain.DAY.getCellStart(timesMs.getMin());
-    spansMostOfDay = timesMs.getMax() - timesMs.getMin() >= MIN_DAY_SPAN_MS;
+    spansMostOfDay = timesMs.getMax() - timesMs.getMin() >= CubeFactory.MIN_DAY_SPAN_MS;
     long rowCount = new CubeInput(segments, null).countRows();
     isScattered =
         spansMostOfDay
+            && summedInputs.isEmpty()
             && Math.max(segments.size(), rowCount / limits.getMinBaseRows())
                 >= MIN_SCATTERED_SEGMENT_COUNT;
     spanClass = PackedColumn.getWidth((timesMs.getMax() - timesMs.getMin()) / TimeCells.QUARTER_MS);
-    double meanPlannedRowCount =
-        candidates.stream()
-            .mapToDouble(
-                input -> (double) input.getPlannedRowCount() * input.countRows() / rowCount)
-            .sum();
-    boolean isSummed = !spansMostOfDay && rowCount <= MAX_SUMMED_GROWTH * meanPlannedRowCount;
-    inputs = isSummed ? candidates : List.of();
-    plannedRowCount = isSummed ? (long) Math.ceil(meanPlannedRowCount) : 0;
+    inputs = summedInputs;
+    plannedRowCount = CubeInput.getMeanPlannedRowCount(summedInputs);
   }
 
   RememberedPlans getPlans() {

@@ -9,6 +9,7 @@ import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.segment.Segment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -24,6 +25,9 @@ public record CubeFactory(
     RememberedPlans plans,
     int threadCount,
     Runnable cancellationCheck) {
+  /** A cube of raw rows that span this long gets the tables of a whole day. */
+  public static final long MIN_DAY_SPAN_MS = Duration.ofHours(12).toMillis();
+
   public ParallelTasks createTasks() {
     return new ParallelTasks(directory.environment().loop(), threadCount, cancellationCheck);
   }
@@ -53,7 +57,7 @@ public record CubeFactory(
   }
 
   /**
-   * Works like the other overload, and may sum the cubes of inputs.
+   * Works like the other overload, and sums the cubes of inputs where they suffice.
    *
    * @param inputs none, or rows whose every section has the same events as that of segments
    */

@@ -12,12 +12,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Segments whose rows a new cube covers, and the cube of exactly those rows, if they have one. */
 public record CubeInput(List<Segment> segments, @Nullable CubeFile cube) {
+  /** Returns the mean over all rows of {@link #getPlannedRowCount}, which is 0 without any cube. */
+  public static long getMeanPlannedRowCount(List<CubeInput> inputs) {
+    long rowCount = inputs.stream().mapToLong(CubeInput::countRows).sum();
+    return (long)
+        Math.ceil(
+            inputs.stream()
+                .mapToDouble(
+                    input -> (double) input.getPlannedRowCount() * input.countRows() / rowCount)
+                .sum());
+  }
+
   long countRows() {
     return segments.stream().mapToLong(segment -> segment.getMetadata().rows().rowCount()).sum();
   }
 
   /** Returns the size of the partitions from whose raw rows the cube's tables were chosen. */
-  long getPlannedRowCount() {
+  private long getPlannedRowCount() {
     return cube == null
         ? 0
         : cube.getPlannedRowCount() > 0 ? cube.getPlannedRowCount() : countRows();

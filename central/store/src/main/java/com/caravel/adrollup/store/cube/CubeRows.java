@@ -145,14 +145,20 @@ final class CubeRows {
   /** Fills batch with the rows [start, end). */
   void readRows(int start, int end, CodeBatch batch) {
     batch.size = end - start;
-    for (int axis = 0; axis < Cuboid.AXIS_COUNT; axis++) {
-      int[] target = batch.codes[axis];
-      int shift = SHIFTS[axis];
-      for (int row = 0, offset = start * stride + WORDS[axis];
-          row < end - start;
-          row++, offset += stride) {
-        target[row] = (int) (words[offset] >>> shift) & (MAX_CODE_COUNT - 1);
-      }
+    long[] rows = words;
+    int[] adCodes = batch.codes[0];
+    int[] inventoryCodes = batch.codes[1];
+    int[] geoCodes = batch.codes[2];
+    int[] clientCodes = batch.codes[3];
+    int[] cells = batch.codes[Cuboid.TIME_AXIS];
+    for (int row = 0, offset = start * stride; row < end - start; row++, offset += stride) {
+      long first = rows[offset];
+      long second = rows[offset + 1];
+      cells[row] = (int) (first >>> 56);
+      adCodes[row] = (int) (first >>> 28) & (MAX_CODE_COUNT - 1);
+      inventoryCodes[row] = (int) first & (MAX_CODE_COUNT - 1);
+      geoCodes[row] = (int) (second >>> 28);
+      clientCodes[row] = (int) second & (MAX_CODE_COUNT - 1);
     }
     for (int measure = 0; measure < measures.length; measure++) {
       long[] target = batch.measures[measures[measure]];

@@ -122,13 +122,19 @@ record SummedSection(List<Part> parts, List<TableScan> rawScans) {
     return rowCounts;
   }
 
-  /** Returns the base tables of typeCode, or none unless they have all of its events. */
   List<CubeTable> listBaseTables(int typeCode) {
-    List<Part> typeParts = listParts(typeCode);
-    List<CubeTable> tables =
-        typeParts.stream()
-            .flatMap(part -> Stream.ofNullable(part.findTable(typeCode, Cuboid.BASE)))
-            .toList();
-    return rawScans.isEmpty() && tables.size() == typeParts.size() ? tables : List.of();
+    return parts.stream()
+        .flatMap(part -> Stream.ofNullable(part.findTable(typeCode, Cuboid.BASE)))
+        .toList();
+  }
+
+  /** Returns raw rows that have the events of typeCode which {@link #listBaseTables} lacks. */
+  List<TableScan> listScansWithoutBase(int typeCode) {
+    return Stream.concat(
+            rawScans.stream(),
+            listParts(typeCode).stream()
+                .filter(part -> part.findTable(typeCode, Cuboid.BASE) == null)
+                .flatMap(part -> part.scans.stream()))
+        .toList();
   }
 }

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.cube;
 
 import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.segment.TableScan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -120,40 +121,50 @@ final class TableBuilder {
             ? planner.planSums(summed.countSourceRows(typeCode))
             : planner.planBilling();
     if (planner.hasBase()) {
-      BuildPlan base = new BuildPlan(Cuboid.BASE, root.rowCount());
-      List<CubeTable> tables = summed.listBaseTables(typeCode);
-      if (tables.isEmpty()) {
-        buildTable(base, events);
-      } else {
-        copyTables(base, tables);
-      }
+      joinBaseTables(summed, root.rowCount());
     }
     buildChildren(root, events);
   }
 
   /**
-   * Joins the trees of tables. Their union would have only a few percent fewer rows, and its tree
-   * would be divided by time about as often.
+   * Joins the trees of the earlier base tables, and new ones of the other rows. Their union would
+   * have only a few percent fewer rows, and its tree would be divided by time about as often.
    */
-  private void copyTables(BuildPlan plan, List<CubeTable> tables) {
+  private void joinBaseTables(SummedSection summed, double baseRowCount) {
+    List<CubeTable> tables = summed.listBaseTables(typeCode);
+    List<TableScan> scans = summed.listScansWithoutBase(typeCode);
+    RowSource rawRows =
+        new RowSource.Events(scans, typeCode, layout, SummedSection.countRows(scans));
+    BuildPlan plan = new BuildPlan(Cuboid.BASE, baseRowCount);
+    List<Part> parts = new ArrayList<>();
+    tables.forEach(
+        table -> parts.add(new Part(Box.UNBOUNDED, (double) table.rowCount(), new ArrayList<>())));
+    if (!scans.isEmpty()) {
+      parts.addAll(divideTable(plan, rawRows));
+    }
     buildParts(
         plan,
-        tables.stream()
-            .map(table -> new Part(Box.UNBOUNDED, (double) table.rowCount(), new ArrayList<>()))
-            .toList(),
+        parts,
         eventCount,
         (index, part) -> {
-          CubeFile cube = tables.get(index).section().file();
-          BoxSelector selector =
-              new BoxSelector(
-                  translations.withSource(cube), plan.cuboid(), plan.cuboid(), part.box());
-          for (Stripe stripe : tables.get(index).listStripes()) {
-            part.stripes()
-                .add(
-                    TreeWriter.copyStripe(
-                        cube.getTrees(), stripe, selector, layout, owner.getFile(plan)));
+          if (index < tables.size()) {
+            copyTable(plan, part, tables.get(index));
+          } else {
+            buildPart(plan, part, rawRows);
           }
         });
+  }
+
+  private void copyTable(BuildPlan plan, Part part, CubeTable table) throws IOException {
+    CubeFile cube = table.section().file();
+    BoxSelector selector =
+        new BoxSelector(translations.withSource(cube), plan.cuboid(), plan.cuboid(), part.box());
+    for (Stripe stripe : table.listStripes()) {
+      part.stripes()
+          .add(
+              TreeWriter.copyStripe(
+                  cube.getTrees(), stripe, selector, layout, owner.getFile(plan)));
+    }
   }
 
   private void buildChildren(BuildPlan parent, RowSource source) throws IOException {
@@ -167,14 +178,20 @@ final class TableBuilder {
   }
 
   private void buildTable(BuildPlan plan, RowSource source) throws IOException {
-    double rowCount = Math.min(plan.rowCount(), (double) source.countRows());
-    List<Part> parts = new ArrayList<>();
-    if (source instanceof RowSource.HeapRows || rowCount <= getMaxPartRows()) {
-      parts.add(new Part(Box.UNBOUNDED, rowCount, new ArrayList<>()));
-      CubeRows rows = buildPart(plan, parts.getFirst(), source);
-      finishTable(plan, parts, rows);
-      return;
+    List<Part> parts = divideTable(plan, source);
+    if (parts.size() == 1) {
+      finishTable(plan, parts, buildPart(plan, parts.getFirst(), source));
+    } else {
+      buildParts(plan, parts, source.countRows(), (_, part) -> buildPart(plan, part, source));
     }
+  }
+
+  private List<Part> divideTable(BuildPlan plan, RowSource source) {
+    double rowCount = Math.min(plan.rowCount(), (double) source.countRows());
+    if (source instanceof RowSource.HeapRows || rowCount <= getMaxPartRows()) {
+      return List.of(new Part(Box.UNBOUNDED, rowCount, new ArrayList<>()));
+    }
+    List<Part> parts = new ArrayList<>();
     CubeRows distinctSample = new CubeRows(sample.size(), layout);
     new RowSource.HeapRows(Cuboid.BASE, sample)
         .readRows(plan.cuboid(), Box.UNBOUNDED, translations, distinctSample::sumRows);
@@ -195,7 +212,7 @@ final class TableBuilder {
         rowCount / Math.max(1, distinctSample.size()),
         maxTimeShare,
         parts);
-    buildParts(plan, parts, source.countRows(), (_, part) -> buildPart(plan, part, source));
+    return parts;
   }
 
   /** Adds a task for each of parts, which together read rowCount rows. The last ends the table. */

@@ -43,7 +43,7 @@ record TablePlanner(
   private static final Cuboid BILLING_CUBOID = findCuboid(Dimension.CAMPAIGN);
 
   /** A summed table may read this share of the events from earlier cubes, as a divisor. */
-  private static final int SOURCE_SHARE_DIVISOR = 2;
+  private static final int SOURCE_SHARE_DIVISOR = 3;
 
   /** Returns whether the plan has more tables than that of {@link #planBilling}. */
   boolean hasRollups() {

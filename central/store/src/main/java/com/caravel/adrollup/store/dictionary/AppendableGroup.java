@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.dictionary;
 
 import com.caravel.adrollup.model.batch.TupleTable;
 import com.caravel.adrollup.store.column.LittleEndian;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -61,6 +62,23 @@ final class AppendableGroup extends GroupDictionary {
   @Override
   public IntToLongFunction getTupleHashes() {
     return this::getTupleHash;
+  }
+
+  /** One tight loop lets the cache misses overlap. */
+  @Override
+  public void readTupleHashes(int[] codes, int count, long[] hashes) {
+    while (successor == null) {
+      try {
+        MemorySegment memory = tupleHashes.getMemory();
+        for (int index = 0; index < count; index++) {
+          hashes[index] = memory.getAtIndex(LittleEndian.LONG_LAYOUT, codes[index]);
+        }
+        return;
+      } catch (IllegalStateException _) {
+        NativeMemory.recoverRead();
+      }
+    }
+    successor.readTupleHashes(codes, count, hashes);
   }
 
   private long getTupleHash(int tupleCode) {

@@ -29,6 +29,14 @@ public abstract sealed class GroupDictionary permits AppendableGroup, MappedGrou
   /** Returns the function from each tuple code that exists now to its {@link #hashTuple}. */
   public abstract IntToLongFunction getTupleHashes();
 
+  /** Sets hashes[0, count) to the hashes of the tuples codes[0, count). */
+  public void readTupleHashes(int[] codes, int count, long[] hashes) {
+    IntToLongFunction tupleHashes = getTupleHashes();
+    for (int index = 0; index < count; index++) {
+      hashes[index] = tupleHashes.applyAsLong(codes[index]);
+    }
+  }
+
   /** Returns the code of tuple, which is added if it is new. Not for an immutable dictionary. */
   public abstract int internTuple(byte[] tuple);
 

@@ -57,7 +57,8 @@ record StoreLimits(
         Math.min(MemoryBudget.COMPACTION.getBytes() / Compactor.MAX_RUNNING_JOBS, 512 << 20),
         new CompactionPolicy(
             Math.clamp(settings.get(StoreSettings.SEGMENT_ROWS).longValue(), 2, MAX_ROWS),
-            settings.get(StoreSettings.ROLLUP_MIN_ROWS)));
+            settings.get(StoreSettings.ROLLUP_MIN_ROWS),
+            settings.getMillis(StoreSettings.CUTOFF_PERIOD) > 0));
   }
 
   /**

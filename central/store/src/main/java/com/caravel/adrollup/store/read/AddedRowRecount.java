@@ -1,8 +1,6 @@
 package com.caravel.adrollup.store.read;
 
 import com.caravel.adrollup.store.AddedRows;
-import com.caravel.adrollup.store.HourDigest;
-import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.row.BodyHasher;
 import com.caravel.adrollup.store.row.DigestAccumulator;
@@ -83,12 +81,7 @@ final class AddedRowRecount {
         .allMatch(entry -> recount.checkAdvertiser(entry.getKey(), entry.getValue()))) {
       return null;
     }
-    List<HourDigest> hours = recount.digests.getDigests();
-    return new AddedRows(
-        new RowDigest(
-            hours.stream().mapToLong(HourDigest::rowCount).sum(),
-            hours.stream().mapToLong(HourDigest::digest).sum()),
-        recount.totalEventCount);
+    return new AddedRows(recount.digests.sumHours(), recount.totalEventCount);
   }
 
   private void addRuns(List<RowRun> runs, boolean isVerified) {

@@ -12,6 +12,7 @@ import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.RollupSet;
+import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.RowExport;
 import com.caravel.adrollup.store.RowFilter;
 import com.caravel.adrollup.store.RowHashes;
@@ -210,6 +211,22 @@ public final class PinnedSnapshot implements StoreSnapshot {
   @Override
   public @Nullable AddedRows recountAddedRows(long fromMs, long toMs, Set<String> verifiedFiles) {
     return AddedRowRecount.recountRows(view, fromMs, toMs, verifiedFiles);
+  }
+
+  @Override
+  public long findAddedRangeStartMs(long hourStartMs, Set<String> verifiedFiles) {
+    return AddedRange.findStartMs(view.version(), hourStartMs, verifiedFiles);
+  }
+
+  @Override
+  public RowDigest computeSegmentDigest(long fromMs, long toMs, Set<String> fileNames) {
+    DigestAccumulator digests = new DigestAccumulator();
+    for (Segment segment : view.version().findSegments(fromMs, toMs)) {
+      if (fileNames.contains(segment.getFile().getEntry().name())) {
+        digests.addRuns(RowRun.sliceRuns(segment.createRuns(null), fromMs, toMs));
+      }
+    }
+    return digests.sumHours();
   }
 
   @Override

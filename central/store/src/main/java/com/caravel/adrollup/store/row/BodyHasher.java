@@ -21,9 +21,12 @@ public final class BodyHasher {
 
   /** Replaces the rows' identity hashes in hashes by their body hashes. */
   public static void hashRows(RowBuffer rows, Dictionary dictionary, long[] hashes) {
+    int[] codes = new int[rows.getRowCount()];
+    long[] tupleHashes = new long[codes.length];
     for (DimensionGroup group : DimensionGroup.ALL) {
-      addStoredTupleHashes(
-          rows, dictionary.getGroup(group).getTupleHashes(), group.getIndex(), hashes);
+      rows.readCodes(group, codes);
+      dictionary.getGroup(group).readTupleHashes(codes, codes.length, tupleHashes);
+      mixHashes(tupleHashes, hashes);
     }
     addHeadersAndAmounts(rows, hashes);
     addReasons(rows, dictionary, hashes);
@@ -172,13 +175,9 @@ public final class BodyHasher {
     return termSum == 0 ? hash : addField(hash, termSum);
   }
 
-  private static void addStoredTupleHashes(
-      RowBuffer rows, IntToLongFunction tupleHashes, int groupIndex, long[] hashes) {
-    int rowCount = rows.getRowCount();
-    for (int row = 0; row < rowCount; row++) {
-      hashes[row] =
-          RowBuffer.mixHash(
-              hashes[row], tupleHashes.applyAsLong(rows.getTupleCode(row, groupIndex)));
+  private static void mixHashes(long[] values, long[] hashes) {
+    for (int row = 0; row < values.length; row++) {
+      hashes[row] = RowBuffer.mixHash(hashes[row], values[row]);
     }
   }
 

@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.row;
 
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.HourDigest;
+import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import java.util.List;
@@ -110,6 +111,13 @@ public final class DigestAccumulator {
   /** Returns the digests that are not empty, in ascending order. */
   public List<HourDigest> getDigests() {
     return getDigests(Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  public RowDigest sumHours() {
+    List<HourDigest> hours = getDigests();
+    return new RowDigest(
+        hours.stream().mapToLong(HourDigest::rowCount).sum(),
+        hours.stream().mapToLong(HourDigest::digest).sum());
   }
 
   /** Returns those of the ranges that end in (fromMs, toMs]. */

@@ -154,6 +154,16 @@ public final class RowBuffer {
     }
   }
 
+  /** Works like the other overload, to the start of target. */
+  void readCodes(DimensionGroup group, int[] target) {
+    long[] source = words;
+    int shift = (group.getIndex() & 1) * Integer.SIZE;
+    int position = offset + findCodeWord(group.getIndex());
+    for (int row = 0; row < rowCount; row++, position += stride) {
+      target[row] = (int) (source[position] >>> shift);
+    }
+  }
+
   /** Sets the codes of every row in the declared group at an even index, and in the next one. */
   public void writeCodePair(int groupIndex, int[] codes, int[] nextCodes) {
     int word = findCodeWord(groupIndex);

@@ -71,7 +71,10 @@ public final class SteadyCommand implements Callable<Integer> {
   @Option(names = "--page-urls", description = "Uses page URLs as placements.")
   private boolean hasPageUrls;
 
-  @Option(names = "--backfill-days", description = "Spreads 500 further events a second over this many past days during the timed periods, and measures freshness.")
+  @Option(
+      names = "--backfill-days",
+      description =
+          "Spreads 500 further events a second over this many past days during the timed periods, and measures freshness.")
   private int backfillDayCount;
 
   @Option(names = "--period", defaultValue = "60s", description = "Time between reconciliations.")
@@ -149,7 +152,8 @@ public final class SteadyCommand implements Callable<Integer> {
                 TIMEOUT,
                 TIMEOUT);
         IngestDriver driver = new IngestDriver(client, new Catalog(seed, hasPageUrls), batchSize);
- WideBackfill backfill = new WideBackfill(client, backfillDayCount)) { client.setColumnar(isColumnar);
+        WideBackfill backfill = new WideBackfill(client, backfillDayCount)) {
+      client.setColumnar(isColumnar);
       List<CpuSample> samples = new ArrayList<>(List.of(CpuSample.read(cluster, 0)));
       long startNanos = System.nanoTime();
       // Interpreted code cannot carry the full rate, and the backlog would fill the driver's heap.
@@ -158,8 +162,10 @@ public final class SteadyCommand implements Callable<Integer> {
         Thread.sleep(period.dividedBy(RAMP_STEP_COUNT));
       }
       for (int index = 1; index <= warmupPeriodCount + periodCount; index++) {
-        if (backfillDayCount > 0 && index == warmupPeriodCount + 1) { backfill.start(); }
-TimeUnit.NANOSECONDS.sleep(startNanos + index * period.toNanos() - System.nanoTime());
+        if (backfillDayCount > 0 && index == warmupPeriodCount + 1) {
+          backfill.start();
+        }
+        TimeUnit.NANOSECONDS.sleep(startNanos + index * period.toNanos() - System.nanoTime());
         reconcileCluster(central);
         samples.add(CpuSample.read(cluster, driver.getEventCount()));
         printCosts("Period " + index, samples.get(index - 1), samples.getLast());

@@ -1,5 +1,10 @@
 package com.caravel.adrollup.benchmarks.steady;
 
+import com.caravel.adrollup.benchmarks.load.ClusterClient;
+import com.caravel.adrollup.benchmarks.load.FreshnessDriver;
+import com.caravel.adrollup.benchmarks.load.IngestDriver;
+import com.caravel.adrollup.benchmarks.load.OpenLoop;
+import com.caravel.adrollup.benchmarks.load.Timing;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
@@ -11,14 +16,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
-import com.caravel.adrollup.benchmarks.load.ClusterClient;
-import com.caravel.adrollup.benchmarks.load.FreshnessDriver;
-import com.caravel.adrollup.benchmarks.load.IngestDriver;
-import com.caravel.adrollup.benchmarks.load.OpenLoop;
-import com.caravel.adrollup.benchmarks.load.Timing;
+
 /**
- * Sends a few events a second that are spread over many past days, and measures how long live probes
- * take to appear in reports meanwhile.
+ * Sends a few events a second that are spread over many past days, and measures how long live
+ * probes take to appear in reports meanwhile.
  */
 final class WideBackfill implements AutoCloseable {
   private static final int EVENTS_PER_REQUEST = 100;
@@ -50,9 +51,13 @@ final class WideBackfill implements AutoCloseable {
   long finishSending(Duration timeout) throws InterruptedException, TimeoutException {
     requests.drainOperations(timeout);
     probes.drainProbes(timeout);
-    List<Timing> timings = probes.getSamples().stream().map(FreshnessDriver.Sample::timing).toList();
+    List<Timing> timings =
+        probes.getSamples().stream().map(FreshnessDriver.Sample::timing).toList();
     if (!timings.isEmpty()) {
-      System.out.printf("Saved to visible: p50 %.0f ms, p99 %.0f ms%n", Timing.getPercentileMs(timings.stream(), 50), Timing.getPercentileMs(timings.stream(), 99));
+      System.out.printf(
+          "Saved to visible: p50 %.0f ms, p99 %.0f ms%n",
+          Timing.getPercentileMs(timings.stream(), 50),
+          Timing.getPercentileMs(timings.stream(), 99));
     }
     return eventCount.sum() + timings.size();
   }
@@ -67,11 +72,21 @@ final class WideBackfill implements AutoCloseable {
     SplittableRandom random = new SplittableRandom(index);
     StringBuilder ndjson = new StringBuilder();
     for (int row = 0; row < EVENTS_PER_REQUEST; row++) {
-      Event event = Event.builder(index + "-" + row, endMs - random.nextLong(spanMs), EventType.IMPRESSION, ADVERTISER).build();
+      Event event =
+          Event.builder(
+                  index + "-" + row,
+                  endMs - random.nextLong(spanMs),
+                  EventType.IMPRESSION,
+                  ADVERTISER)
+              .build();
       ndjson.append(new String(Json.toBytes(event), StandardCharsets.UTF_8)).append('\n');
     }
     try {
-      IngestDriver.sendWithRetries(client::sendBackfill, 0, ndjson.toString().getBytes(StandardCharsets.UTF_8), Duration.ofMinutes(1));
+      IngestDriver.sendWithRetries(
+          client::sendBackfill,
+          0,
+          ndjson.toString().getBytes(StandardCharsets.UTF_8),
+          Duration.ofMinutes(1));
       eventCount.add(EVENTS_PER_REQUEST);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
