@@ -168,6 +168,17 @@ class CompactionTest {
   }
 
   @Test
+  void flushesAMemtableOfManyDaysLessOften() {
+    StoreFixture fixture = new StoreFixture(1, Settings.DEFAULTS);
+    fixture.foldEvents(0, createEvents(0, 600, DAY_MS));
+
+    fixture.getSimulation().runFor(29_000);
+    assertThat(fixture.getStore().getStatus().flushCount()).isZero();
+    fixture.getSimulation().runFor(30_000);
+    assertThat(fixture.getStore().getStatus().segmentCount()).isEqualTo(600);
+  }
+
+  @Test
   void delaysOnlyBulkFoldsWhileLargeJobsOfManyDaysWait() {
     CompletableFuture<Boolean> backgroundStart = new CompletableFuture<>();
     StoreFixture fixture =

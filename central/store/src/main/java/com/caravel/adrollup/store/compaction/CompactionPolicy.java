@@ -217,7 +217,7 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows, boolean ha
     long rowCount = Partition.countRows(partitions);
     long plannedRowCount = CubeInput.getMeanPlannedRowCount(inputs);
     boolean isSummed =
-        hasServingTables && rowCount > maxSegmentRows
+        (hasServingTables && rowCount > maxSegmentRows)
             ? plannedRowCount > 0
             : rowCount <= MAX_SUMMED_GROWTH * plannedRowCount
                 && Partition.findMaxTimeMs(partitions) - Partition.findMinTimeMs(partitions)

@@ -285,7 +285,10 @@ final class Compactor {
                 .allMatch(memtable -> memtable.getRowCount() == 0);
     long firstDayMs = state.hasCurrentZones() ? Long.MIN_VALUE : consideredRetention.rawFloorMs();
     List<Long> dayStartsMs =
-        new ArrayList<>(activityByDay.tailMap(firstDayMs, true).descendingKeySet());
+        activityByDay.tailMap(firstDayMs, true).descendingMap().entrySet().stream()
+            .filter(day -> !day.getValue().isChecked() && !day.getValue().isDeferred(nowMs))
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toCollection(ArrayList::new));
     Set<Long> removalDays =
         dayStartsMs.stream().filter(selector::mayNeedRemoval).collect(Collectors.toSet());
     // Deletions come first, because on a full disk every other job fails and postpones the rest.
@@ -296,10 +299,9 @@ final class Compactor {
             .thenComparing(dayMs -> dayMs >= consideredRetention.rawFloorMs()));
     for (long dayStartMs : dayStartsMs) {
       DayActivity activity = getActivity(dayStartMs);
-      if (!activity.isDeferred(nowMs)
-          && !awaitingRetry
-          && backlog.needsDay(state.getView().version().getDay(dayStartMs).size())) {
+      if (!awaitingRetry && backlog.needsDay(state.getView().version().getDay(dayStartMs).size())) {
         activity.cancelDeferral();
+        activity.setChecked(fullCompaction == null);
         backlog.addDay(
             startDayJobs(
                 dayStartMs,
@@ -321,6 +323,7 @@ final class Compactor {
               () -> {
                 timerScheduled = false;
                 awaitingRetry = false;
+                activityByDay.values().forEach(day -> day.setChecked(false));
                 startJobs();
               });
     }
@@ -362,6 +365,7 @@ final class Compactor {
       }
       available.removeAll(job.get().inputs());
       if (!addJob(job.get())) {
+        getActivity(dayStartMs).setChecked(false);
         waitingCount += policy.countBacklog(job.get());
         if (!policy.isSmallBatch(List.of(job.get()))) {
           backlog.addLargeJob(policy.countBacklog(job.get()));
@@ -439,6 +443,10 @@ final class Compactor {
                 .handleAsync(
                     (_, failure) -> {
                       inputs.forEach(busyPartitions::remove);
+                      inputs.stream()
+                          .flatMap(
+                              input -> Stream.ofNullable(activityByDay.get(input.getDayStartMs())))
+                          .forEach(day -> day.setChecked(false));
                       runningLongJobCount -= isLong ? 1 : 0;
                       runningJobCount.decrementAndGet();
                       if (isLong) {

@@ -20,6 +20,7 @@ final class DayActivity {
   private long checkTimeMs = Long.MIN_VALUE;
   private long removalFailureTimeMs = Long.MIN_VALUE;
   private long growthTimeMs;
+  private boolean isChecked;
 
   /** The rows added since growthTimeMs. */
   private long addedRowCount;
@@ -74,7 +75,17 @@ final class DayActivity {
     checkTimeMs = state.getMonotonicMs() + getPeriodMs();
   }
 
+  /** Skips the day, in which no job is waiting, until it changes or time has passed. */
+  void setChecked(boolean checked) {
+    isChecked = checked;
+  }
+
+  boolean isChecked() {
+    return isChecked;
+  }
+
   void cancelDeferral() {
+    isChecked = false;
     checkTimeMs = Long.MIN_VALUE;
   }
 

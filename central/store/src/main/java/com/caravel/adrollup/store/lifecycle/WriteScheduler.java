@@ -24,6 +24,9 @@ final class WriteScheduler {
   /** Bounds the chunks that one step adds to a memtable, however small its requests are. */
   private static final int MAX_STEP_REQUESTS = 1 << 12;
 
+  /** Timed flushes write about this many files per interval at most. */
+  private static final int MAX_DAYS_PER_INTERVAL = 256;
+
   private static final long FLUSH_RETRY_DELAY_MS = 1000;
 
   private final StoreState state;
@@ -200,16 +203,29 @@ final class WriteScheduler {
 
   private void scheduleFlush() {
     if (flushTimer == null && hasUnflushedChanges()) {
-      flushTimer =
-          state
-              .getLoop()
-              .schedule(
-                  state.getLimits().flushIntervalMs(),
-                  () -> {
+      scheduleFlushCheck(1);
+    }
+  }
+
+  /**
+   * Makes the flush due after the next interval, which is the memtable's intervalCount-th. A flush
+   * writes a file for each day, which is merged again, so one with many days waits for more rows.
+   */
+  private void scheduleFlushCheck(int intervalCount) {
+    flushTimer =
+        state
+            .getLoop()
+            .schedule(
+                state.getLimits().flushIntervalMs(),
+                () -> {
+                  if (state.getView().active().getMemtable().estimateDayCount()
+                      > intervalCount * MAX_DAYS_PER_INTERVAL) {
+                    scheduleFlushCheck(intervalCount + 1);
+                  } else {
                     flushDue = true;
                     startWork();
-                  });
-    }
+                  }
+                });
   }
 
   private void startFlush() {

@@ -4,11 +4,14 @@ import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.Sections;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAccumulator;
 
@@ -32,6 +35,13 @@ public final class Memtable {
   /** Creating a view copies one count per section. */
   private static final int MAX_SECTION_COUNT = 1 << 17;
 
+  private static final long DAY_MS = Grain.DAY.getWidthMs();
+
+  /**
+   * Of a chunk that spans no more days, such as one with late events, only the first is counted.
+   */
+  private static final int MAX_UNCOUNTED_DAY_COUNT = 4;
+
   private final Dictionary dictionary;
   private final WordArena arena;
   private final SectionRuns runs = new SectionRuns();
@@ -45,6 +55,7 @@ public final class Memtable {
   private final LongAccumulator minSortKey = new LongAccumulator(Math::min, Long.MAX_VALUE);
   private final LongAccumulator maxSortKey = new LongAccumulator(Math::max, Long.MIN_VALUE);
   private final AtomicInteger typeMask = new AtomicInteger(EventType.BUILT_IN_MASK);
+  private final Set<Long> days = ConcurrentHashMap.newKeySet();
   private int idWordCount = 1;
   private DeclaredColumns declaredColumns = DeclaredColumns.NONE;
   private long rowCount;
@@ -92,6 +103,11 @@ public final class Memtable {
         || runs.getSectionCount() >= MAX_SECTION_COUNT;
   }
 
+  /** Returns about how many UTC days have rows. Thread-safe. */
+  public int estimateDayCount() {
+    return days.size();
+  }
+
   /** Returns the approximate heap size. Thread-safe. */
   public long getHeapBytes() {
     return arena.getAllocatedBytes() + indexBytes;
@@ -117,6 +133,13 @@ public final class Memtable {
     for (long sortKey : sortKeys) {
       minKey = Math.min(minKey, sortKey);
       maxKey = Math.max(maxKey, sortKey);
+    }
+    if (maxKey - minKey > (MAX_UNCOUNTED_DAY_COUNT * DAY_MS) << RowBuffer.KEY_HASH_BITS) {
+      Arrays.stream(sortKeys)
+          .map(key -> (key >> RowBuffer.KEY_HASH_BITS) / DAY_MS)
+          .forEach(days::add);
+    } else if (sortKeys.length > 0) {
+      days.add((minKey >> RowBuffer.KEY_HASH_BITS) / DAY_MS);
     }
     minSortKey.accumulate(minKey);
     maxSortKey.accumulate(maxKey);

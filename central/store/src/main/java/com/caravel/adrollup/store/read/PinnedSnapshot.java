@@ -181,7 +181,9 @@ public final class PinnedSnapshot implements StoreSnapshot {
   public List<HourDigest> computeHourDigests(long fromMs, long toMs) {
     long startMs = Math.max(fromMs, getRetention().rawFloorMs());
     DigestAccumulator digests = Segment.sumDigests(view.version().findSegments(startMs, toMs));
-    view.listMemtables().forEach(memtable -> memtable.addDigests(digests));
+    view.listMemtables().stream()
+        .filter(memtable -> memtable.overlapsRange(startMs, toMs))
+        .forEach(memtable -> memtable.addDigests(digests));
     digests.subtractRuns(RowRun.sliceRuns(listPurgedRuns(startMs, toMs), startMs, toMs));
     return digests.getDigests().stream()
         .filter(digest -> digest.hourStartMs() >= startMs && digest.hourStartMs() < toMs)

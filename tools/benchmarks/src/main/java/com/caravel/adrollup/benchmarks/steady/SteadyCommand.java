@@ -74,7 +74,7 @@ public final class SteadyCommand implements Callable<Integer> {
   @Option(
       names = "--backfill-days",
       description =
-          "Spreads 500 further events a second over this many past days during the timed periods, and measures freshness.")
+          "Spreads 500 further events a second over this many past days during the timed periods, and measures freshness instead of reconciling.")
   private int backfillDayCount;
 
   @Option(names = "--period", defaultValue = "60s", description = "Time between reconciliations.")
@@ -166,7 +166,9 @@ public final class SteadyCommand implements Callable<Integer> {
           backfill.start();
         }
         TimeUnit.NANOSECONDS.sleep(startNanos + index * period.toNanos() - System.nanoTime());
-        reconcileCluster(central);
+        if (backfillDayCount == 0) {
+          reconcileCluster(central);
+        }
         samples.add(CpuSample.read(cluster, driver.getEventCount()));
         printCosts("Period " + index, samples.get(index - 1), samples.getLast());
       }
