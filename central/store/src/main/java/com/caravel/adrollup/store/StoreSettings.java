@@ -42,7 +42,7 @@ public final class StoreSettings {
   public static final Setting<Duration> CUTOFF_PERIOD =
       Setting.ofDuration(
           "store_cutoff_period",
-          "0s",
+          "2m",
           "Interval at which the newly saved events of open days get serving tables; 0s gives them none.");
 
   public static final List<Setting<?>> ALL =
