@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving;
 
+import com.caravel.adrollup.serving.lifecycle.TableRecounter;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.serving.lifecycle.LayoutCatalog;
 import com.caravel.adrollup.serving.lifecycle.TableMaintainer;
@@ -34,7 +35,8 @@ public final class ServingService {
   private final LayoutCatalog catalog;
   private final TableStore store;
   private final TableMaintainer maintainer;
-  private final TableRouter router;
+  private final TableRecounter recounter;
+private final TableRouter router;
 
   /** {@code storeBytes} supplies the size of the shard's store, on any thread. */
   public ServingService(QueryService queries, LongSupplier storeBytes) {
@@ -43,7 +45,8 @@ public final class ServingService {
     catalog = new LayoutCatalog(environment);
     store = new TableStore(environment);
     maintainer = new TableMaintainer(environment, catalog, store, storeBytes);
-    router = new TableRouter(queries, catalog, store, index);
+    recounter = new TableRecounter(environment, catalog, store);
+router = new TableRouter(queries, catalog, store, index);
     new SealExporter(environment, index).registerEndpoints();
   }
 
@@ -85,7 +88,8 @@ public final class ServingService {
         store.countTables(),
         store.sumTableBytes(),
         maintainer.getBuildCount(),
-        store.getCorruptCount(),
+        recounter.getRecountCount(),
+store.getCorruptCount(),
         maintainer.getDiskRefusalCount(),
         router.getStatus());
   }
@@ -105,6 +109,7 @@ public final class ServingService {
                 .thenRun(
                     () -> {
                       maintainer.startRound();
+recounter.startRound();
                       scheduleRound();
                     }));
   }

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving;
 
+import com.caravel.adrollup.simulation.MemoryStorage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.engine.ShardEngine;
@@ -76,7 +77,8 @@ final class ServingCluster {
       QueryService queries,
       ServingService serving) {}
 
-  final Simulation simulation;
+  final MemoryStorage archive = new MemoryStorage();
+final Simulation simulation;
   private final Map<String, Node> nodesByName = new TreeMap<>();
   private final List<Event> sentEvents = new ArrayList<>();
   private final int maxRoundRowCount;
@@ -103,7 +105,7 @@ final class ServingCluster {
   /** Starts a node that reads its store through {@code snapshotWrapper}. */
   void startNode(String nodeName, UnaryOperator<StoreSnapshot> snapshotWrapper) {
     NodeEnvironment environment = simulation.getMachine(nodeName).start();
-    ShardStore store = simulation.await(ShardStores.openStore(environment));
+    ShardStore store = simulation.await(ShardStores.openStore(environment, _ -> archive));
     ShardEngine engine =
         new ShardEngine(
             environment.loop(),

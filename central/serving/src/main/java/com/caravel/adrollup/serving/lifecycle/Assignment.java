@@ -86,7 +86,12 @@ final class Assignment {
     return needsWholeBudget;
   }
 
-  boolean isAbandoned() {
+  /** Gives up until the goal changes. The shards answer for the table. */
+void abandon() {
+isAbandoned = true;
+}
+
+boolean isAbandoned() {
     return isAbandoned;
   }
 }

@@ -43,7 +43,7 @@ final class SealMonitor {
    * The state of all shards' days.
    *
    * @param sealsByDay the seals by shard, of the days that every shard has sealed or has no rows of
-   * @param pendingDays the other days that are on a local disk of every shard that has them
+   * @param pendingDays the other days that may get tables
    * @param openDaysByShard the lists of the answering replicas
    */
   record ClusterDays(
@@ -146,7 +146,10 @@ final class SealMonitor {
         replica.pendingDays().stream()
             .filter(day -> !seals.containsKey(day))
             .forEach(result.pendingDays()::add);
-        archivedDays.addAll(replica.archivedDays());
+        Set<Long> oldDays = new HashSet<>(replica.archivedDays());
+replica.pendingDays().forEach(oldDays::remove);
+replica.seals().forEach(seal -> oldDays.remove(seal.dayStartMs()));
+archivedDays.addAll(oldDays);
       }
     }
     result.sealsByDay().keySet().removeAll(result.pendingDays());

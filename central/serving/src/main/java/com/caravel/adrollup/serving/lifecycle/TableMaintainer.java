@@ -1,5 +1,7 @@
 package com.caravel.adrollup.serving.lifecycle;
 
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.serving.shard.SealIndex;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.serving.build.TableTooLargeException;
 import com.caravel.adrollup.serving.lifecycle.TableTransfer.Copy;
@@ -326,8 +328,12 @@ public final class TableMaintainer {
       // The next attempt need not wait for a round.
       assignment.peerCopies = List.of();
       storeChangeCount = -1;
-    } else {
-      LOGGER.info(
+} else if (Futures.unwrap(failure) instanceof ServiceException error && error.getCode().equals(SealIndex.ARCHIVED_CODE)) {
+LOGGER.info("The shards will answer for {}, whose rows are archived", assignment.key);
+assignment.abandon();
+storeChangeCount = -1;
+} else {
+LOGGER.info(
           "The serving table of {} failed, and will be tried again: {}",
           assignment.key,
           Futures.unwrap(failure).toString());

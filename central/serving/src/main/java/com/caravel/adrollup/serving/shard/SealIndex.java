@@ -1,5 +1,8 @@
 package com.caravel.adrollup.serving.shard;
 
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.serving.placement.TableKey;
@@ -51,28 +54,33 @@ import org.slf4j.LoggerFactory;
  */
 public final class SealIndex {
   private static final Logger LOGGER = LoggerFactory.getLogger(SealIndex.class);
-  private static final String DIRECTORY = "serving/seals";
-  private static final int FORMAT_VERSION = 1;
+
+/** The code with which an export of an archived day fails. */
+public static final String ARCHIVED_CODE = "seal_archived";
+
+private static final long PEER_TIMEOUT_MS = 5_000;
+
+/** The peers are asked for an archived seal's digests in one of this many updates. */
+private static final int UPDATES_PER_PEER_REQUEST = 30;
 
   /** Half of the growth from which a day is sealed again, as a divisor. */
   private static final int GROWN_SHARE_DIVISOR = 1024;
 
   private record Entry(Seal seal, DigestMap advertisers, SealSummary summary) {}
 
-  /** The contents of a file, which repeat its name. */
-  record StoredIndex(Seal seal, DigestMap advertisers) {}
-
   private final NodeEnvironment environment;
   private final Supplier<StoreSnapshot> snapshotSupplier;
   private final Map<Seal, Entry> entriesBySeal = new ConcurrentHashMap<>();
   private final OpenDayIndex openDays;
   private final RangePins pins;
+private final SealIndexFiles files;
 
   /** Those of the ranges of open days that were asked for since the last update. */
   private final Map<Seal, Entry> rangeEntriesBySeal = new HashMap<>();
 
   private SealList sealList = new SealList(false, 0, null);
-  private boolean isUpdating;
+  private long updateCount;
+private boolean isUpdating;
   private boolean mayHaveObsoleteFiles = true;
 
   public SealIndex(NodeEnvironment environment, Supplier<StoreSnapshot> snapshotSupplier) {
@@ -80,6 +88,8 @@ public final class SealIndex {
     this.snapshotSupplier = snapshotSupplier;
     openDays = new OpenDayIndex(environment, snapshotSupplier);
     pins = new RangePins(environment, snapshotSupplier);
+files = new SealIndexFiles(environment.disk());
+environment.rpc().register(SealProtocol.GET_DIGESTS, (_, request) -> CompletableFuture.completedFuture(Message.of(getAdvertisers(request.body()))));
     environment
         .rpc()
         .register(
@@ -108,12 +118,13 @@ public final class SealIndex {
     }
     isUpdating = true;
     Set<Seal> attemptedSeals = new HashSet<>();
+boolean includesArchived = updateCount++ % UPDATES_PER_PEER_REQUEST == 0;
     var _ =
         Futures.repeatWhile(
                 environment.loop(),
                 () -> {
                   Optional<Seal> next =
-                      publishDays().stream().filter(attemptedSeals::add).findFirst();
+                      publishDays().stream().filter(seal -> includesArchived || !wasListedAsArchived(seal)).filter(attemptedSeals::add).findFirst();
                   return next.isPresent()
                       ? indexSeal(next.get()).thenApply(_ -> true)
                       : CompletableFuture.completedFuture(false);
@@ -141,10 +152,11 @@ public final class SealIndex {
   }
 
   /**
-   * Returns the seals that the replica has now, indexed or not, or none while it is not answering.
+   * Returns the seals that the replica has on its disk now, indexed or not, or none while it is not answering.
    */
   public List<Seal> listCurrentSeals() {
-    return readDays(_ -> true, _ -> {}).map(ReplicaDays::seals).orElse(List.of());
+    return readDays(_ -> true, _ -> {}).stream()
+.flatMap(days -> days.seals().stream().filter(seal -> !days.archivedDays().contains(seal.dayStartMs()))).toList();
   }
 
   /**
@@ -176,11 +188,12 @@ public final class SealIndex {
     return getEntry(seal).advertisers();
   }
 
-  /** Throws {@code seal_unavailable} unless {@code snapshot} has {@code seal} on the local disk. */
-  static void checkSeal(StoreSnapshot snapshot, Seal seal) {
-    if (!snapshot.getSealedRows().getSealDigest(seal.dayStartMs()).equals(seal.digest())
-        || isArchived(snapshot, seal.dayStartMs())) {
+  /** Throws unless {@code snapshot} has {@code seal} on the local disk. */
+  private static void checkSeal(StoreSnapshot snapshot, Seal seal) {
+    if (!snapshot.getSealedRows().getSealDigest(seal.dayStartMs()).equals(seal.digest())) {
       throw createUnavailableError(seal);
+    } else if (isArchived(snapshot, seal.dayStartMs())) {
+      throw new ServiceException(ErrorCategory.NOT_FOUND, ARCHIVED_CODE, "No table is built from the archived " + seal);
     }
   }
 
@@ -221,7 +234,7 @@ public final class SealIndex {
   }
 
   /** Applies {@code reader} to a snapshot, on a worker. */
-  <T> CompletableFuture<T> readSnapshot(
+  private <T> CompletableFuture<T> readSnapshot(
       StoreSnapshot.Reader readerKind, Function<StoreSnapshot, T> reader) {
     return Futures.invokeSafely(() -> snapshotSupplier.get().retainFor(readerKind))
         .thenCompose(
@@ -312,7 +325,11 @@ public final class SealIndex {
         }
         if (isArchived(snapshot, dayStartMs)) {
           days.archivedDays().add(dayStartMs);
-        } else if (seal.isPresent() && isListed.test(seal.get())) {
+if (!keepsArchivedTables(dayStartMs)) {
+continue;
+}
+}
+if (seal.isPresent() && isListed.test(seal.get())) {
           days.seals().add(seal.get());
         } else {
           days.pendingDays().add(dayStartMs);
@@ -325,7 +342,17 @@ public final class SealIndex {
     }
   }
 
-  private static Optional<Seal> findSeal(StoreSnapshot snapshot, long dayStartMs) {
+  /** Tables stay for as long as cubes do. */
+private boolean keepsArchivedTables(long dayStartMs) {
+return environment.clock().getWallTimeMs() - dayStartMs - TableKey.DAY_MS < environment.settings().getMillis(ArchiveSettings.CUBES_AFTER);
+}
+
+private boolean wasListedAsArchived(Seal seal) {
+ReplicaDays days = sealList.days();
+return days != null && days.archivedDays().contains(seal.dayStartMs());
+}
+
+private static Optional<Seal> findSeal(StoreSnapshot snapshot, long dayStartMs) {
     try {
       RowDigest digest = snapshot.getSealedRows().getSealDigest(dayStartMs);
       return digest.equals(RowDigest.EMPTY)
@@ -337,52 +364,43 @@ public final class SealIndex {
   }
 
   private CompletableFuture<Boolean> indexSeal(Seal seal) {
-    return environment
-        .loop()
-        .offload(WorkerPool.DISK, () -> readEntry(seal))
-        .thenCompose(
-            stored ->
-                stored
-                    .map(CompletableFuture::completedFuture)
-                    .orElseGet(
-                        () ->
-                            readSnapshot(
-                                StoreSnapshot.Reader.BACKGROUND,
-                                snapshot -> computeEntry(snapshot, seal))))
+    return environment.loop().offload(WorkerPool.DISK, () -> files.readDigests(seal))
+        .thenCompose(stored -> stored.map(CompletableFuture::completedFuture).orElseGet(() -> computeDigests(seal)))
         .handle(
-            (entry, failure) -> {
+            (advertisers, failure) -> {
               if (failure == null) {
-                entriesBySeal.put(seal, entry);
+                entriesBySeal.put(seal, createEntry(seal, advertisers));
               } else {
-                LOGGER.info("Indexing {} failed: {}", seal, Futures.unwrap(failure).toString());
+                LOGGER.debug("Indexing {} failed: {}", seal, Futures.unwrap(failure).toString());
               }
               mayHaveObsoleteFiles = true;
               return failure == null;
             });
   }
 
-  private Optional<Entry> readEntry(Seal seal) {
-    try {
-      return Optional.ofNullable(getFile(seal).read(environment.disk()))
-          .filter(stored -> stored.seal().equals(seal))
-          .map(stored -> createEntry(seal, stored.advertisers()));
-    } catch (IOException | RuntimeException e) {
-      LOGGER.warn("Recomputing the unreadable index of {}: {}", seal, e.toString());
-      return Optional.empty();
+  /** Reads the seal's rows, or asks the peers if those are archived. */
+  private CompletableFuture<DigestMap> computeDigests(Seal seal) {
+    boolean isArchived;
+    try (StoreSnapshot snapshot = snapshotSupplier.get()) {
+      isArchived = isArchived(snapshot, seal.dayStartMs());
     }
+    return (isArchived
+            ? fetchPeerDigests(seal)
+            : readSnapshot(StoreSnapshot.Reader.BACKGROUND, snapshot -> {
+                  checkSeal(snapshot, seal);
+                  return DigestMap.of(snapshot.getSealedRows().computeAdvertiserDigests(seal.dayStartMs()));
+                }))
+        .thenCompose(digests -> environment.loop().offload(WorkerPool.DISK, () -> files.writeDigests(seal, digests)));
   }
 
-  private Entry computeEntry(StoreSnapshot snapshot, Seal seal) {
-    checkSeal(snapshot, seal);
-    DigestMap advertisers =
-        DigestMap.of(snapshot.getSealedRows().computeAdvertiserDigests(seal.dayStartMs()));
-    try {
-      environment.disk().createDirectory(DIRECTORY);
-      getFile(seal).write(environment.disk(), new StoredIndex(seal, advertisers));
-    } catch (IOException e) {
-      LOGGER.warn("The next start must recompute the index of {}: {}", seal, e.toString());
+  private CompletableFuture<DigestMap> fetchPeerDigests(Seal seal) {
+    CompletableFuture<DigestMap> digests = CompletableFuture.failedFuture(createUnavailableError(seal));
+    for (String peer : environment.topology().getShardOfNode(environment.nodeName()).replicas()) {
+      if (!peer.equals(environment.nodeName())) {
+        digests = digests.exceptionallyCompose(_ -> environment.rpc().call(peer, Lane.BACKLOG, SealProtocol.GET_DIGESTS, Message.of(seal), PEER_TIMEOUT_MS).thenApply(Message::body));
+      }
     }
-    return createEntry(seal, advertisers);
+    return digests;
   }
 
   private static Entry createEntry(Seal seal, DigestMap advertisers) {
@@ -410,31 +428,11 @@ public final class SealIndex {
     if (!mayHaveObsoleteFiles) {
       return CompletableFuture.completedFuture(false);
     }
-    Set<String> currentPaths =
-        currentSeals.stream().map(seal -> getFile(seal).path()).collect(Collectors.toSet());
-    return environment
-        .loop()
-        .offload(
-            WorkerPool.DISK,
-            () -> {
-              for (String name : environment.disk().list(DIRECTORY)) {
-                if (!currentPaths.contains(DIRECTORY + "/" + name)) {
-                  environment.disk().delete(DIRECTORY + "/" + name);
-                }
-              }
+    Set<Seal> keptSeals = Set.copyOf(currentSeals);
+    return environment.loop().offload(WorkerPool.DISK, () -> {
+              files.deleteOtherFiles(keptSeals);
               return true;
             })
         .whenComplete((_, failure) -> mayHaveObsoleteFiles = failure != null);
-  }
-
-  private static StateFile<StoredIndex> getFile(Seal seal) {
-    return new StateFile<>(
-        "%s/%s_%016x"
-            .formatted(
-                DIRECTORY,
-                LocalDate.ofEpochDay(seal.dayStartMs() / TableKey.DAY_MS),
-                seal.digest().digest()),
-        FORMAT_VERSION,
-        StoredIndex.class);
   }
 }
