@@ -35,14 +35,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Polls the closed days of the shard's other replicas once per flush interval, and runs the tasks
- * of a {@link SealPlanner}, one at a time. Event loop only.
+ * of a {@link SealPlanner}. A large day takes all background threads, so it runs alone. Small days overlap: one build and two adoptions. Event loop only.
  */
 final class SealCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(SealCoordinator.class);
   private static final long POLL_TIMEOUT_MS = 1_500;
   private static final long READ_TIMEOUT_MS = 15_000;
 
-  private final ReplicaContext context;
+  private static final int MAX_ADOPTION_COUNT = 2;
+
+/** While days are due, polls are this frequent, so that an adoption follows its build at once. */
+private static final long BUSY_POLL_INTERVAL_MS = 1_000;
+
+private final ReplicaContext context;
   private final BooleanSupplier isReady;
   private final DaySealer sealer;
   private final SealPlanner planner = new SealPlanner(this::computeRank);
@@ -50,7 +55,11 @@ final class SealCoordinator {
   /** The days of each peer that answered the last poll, by their start. */
   private Map<String, Map<Long, PeerDay>> daysByPeer = Map.of();
 
-  private @Nullable Task runningTask;
+  private final Map<Long, Task> runningTasksByDay = new TreeMap<>();
+
+/** The time from which a poll counts as the planner's next one. */
+private long nextCountedPollMs;
+
   private int dueDayCount;
   private int sealedDayCount;
   private long buildCount;
@@ -86,7 +95,7 @@ final class SealCoordinator {
     List<DayState> days = sealer.listDays();
     return new SealProtocol.ListResponse(
         SealProtocol.computeFingerprint(days) == request.fingerprint() ? null : days,
-        runningTask == null || runningTask.adopted() != null ? null : runningTask.rows());
+        runningTasksByDay.values().stream().filter(task -> task.adopted() == null).map(Task::rows).findFirst().orElse(null));
   }
 
   private CompletableFuture<Message<Empty>> readFile(SealProtocol.ReadRequest request) {
@@ -104,7 +113,7 @@ final class SealCoordinator {
   }
 
   private void schedulePoll() {
-    context.getLoop().schedule(getPollIntervalMs(), this::pollPeers);
+    context.getLoop().schedule(Math.min(getPollIntervalMs(), dueDayCount > 0 ? BUSY_POLL_INTERVAL_MS : Long.MAX_VALUE), this::pollPeers);
   }
 
   private void pollPeers() {
@@ -138,8 +147,11 @@ final class SealCoordinator {
                 .thenRun(
                     () -> {
                       daysByPeer = responses;
-                      planner.startPoll();
-                      startTask();
+                      if (context.getNowMs() >= nextCountedPollMs) {
+nextCountedPollMs = context.getNowMs() + getPollIntervalMs();
+planner.startPoll();
+}
+startTasks();
                       schedulePoll();
                     }));
   }
@@ -152,7 +164,7 @@ final class SealCoordinator {
                 DayState::dayStartMs, day -> new PeerDay(day, response.buildingRows())));
   }
 
-  private void startTask() {
+  private void startTasks() {
     List<DayState> days = sealer.listDays();
     sealedDayCount = (int) days.stream().filter(day -> day.build() != null).count();
     dueDayCount = (int) days.stream().filter(day -> day.reservedRows() != null).count();
@@ -172,13 +184,27 @@ final class SealCoordinator {
       }
       planner.selectTask(day, peers).ifPresent(tasks::add);
     }
-    if (runningTask == null && isReady.getAsBoolean() && !context.isRetired()) {
-      tasks.stream()
-          .min(
-              Comparator.comparingInt(
-                  task -> task.adopted() == null ? computeRank(task.dayStartMs()) : -1))
-          .ifPresent(task -> runTask(task, days));
+    tasks.sort(Comparator.comparingInt(task -> task.adopted() == null ? computeRank(task.dayStartMs()) : -1));
+    for (Task task : tasks) {
+      if (!isReady.getAsBoolean() || context.isRetired() || !(runningTasksByDay.isEmpty() || isSmall(task) || runningTasksByDay.containsKey(task.dayStartMs()))) {
+        // Later small tasks would starve a large one.
+        return;
+      } else if (hasCapacity(task)) {
+        runTask(task, days);
+      }
     }
+  }
+
+  private boolean hasCapacity(Task task) {
+    boolean isBuild = task.adopted() == null;
+    return !runningTasksByDay.containsKey(task.dayStartMs())
+        && runningTasksByDay.values().stream().allMatch(this::isSmall)
+        && runningTasksByDay.values().stream().filter(running -> (running.adopted() == null) == isBuild).count() < (isBuild ? 1 : MAX_ADOPTION_COUNT);
+  }
+
+  /** Such a task holds a background thread no longer than a merge does. */
+  private boolean isSmall(Task task) {
+    return task.rows().rowCount() <= context.environment().settings().get(StoreSettings.SEGMENT_ROWS);
   }
 
   /** The replicas take turns by day, so that a backlog of days is built by all of them. */
@@ -192,9 +218,7 @@ final class SealCoordinator {
     long startMs = context.getNowMs();
     boolean isBuild = task.adopted() == null;
     // A build takes the day's present rows, which can be more than the reserved ones.
-    runningTask =
-        isBuild
-            ? new Task(
+    Task runningTask = isBuild ? new Task(
                 task.dayStartMs(),
                 days.stream()
                     .filter(day -> day.dayStartMs() == task.dayStartMs())
@@ -203,16 +227,16 @@ final class SealCoordinator {
                     .rows(),
                 null)
             : task;
-    CompletableFuture<?> result = isBuild ? sealer.sealDay(task.dayStartMs()) : adoptDay(task);
+    runningTasksByDay.put(task.dayStartMs(), runningTask);
+CompletableFuture<?> result = isBuild ? sealer.sealDay(task.dayStartMs()) : adoptDay(task);
     context
         .getLoop()
         .haltOnFailure(
             result.handleAsync(
                 (_, failure) -> {
-                  runningTask = null;
+                  runningTasksByDay.remove(task.dayStartMs());
                   recordOutcome(task, context.getNowMs() - startMs, failure);
-                  startTask();
-                  return true;
+                  startTasks(); return true;
                 },
                 context.getLoop()));
   }

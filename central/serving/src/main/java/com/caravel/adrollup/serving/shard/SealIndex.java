@@ -245,7 +245,15 @@ boolean includesArchived = updateCount++ % UPDATES_PER_PEER_REQUEST == 0;
                     .whenComplete((_, _) -> snapshot.close()));
   }
 
-  private void updateOpenDays(boolean isEnabled) {
+  /** Applies {@code reader} to the flushed rows, on a worker. It may take any time, and causes no flush. */
+private <T> CompletableFuture<T> readFlushedRows(Function<StoreSnapshot, T> reader) {
+try (StoreSnapshot snapshot = snapshotSupplier.get()) {
+StoreSnapshot flushed = snapshot.pinFlushedRows();
+return environment.loop().offload(WorkerPool.TABLE_EXPORT, () -> reader.apply(flushed)).whenComplete((_, _) -> flushed.close());
+}
+}
+
+private void updateOpenDays(boolean isEnabled) {
     pins.releaseIdlePins();
     rangeEntriesBySeal.clear();
     openDays.updateIndex(
@@ -386,7 +394,7 @@ private static Optional<Seal> findSeal(StoreSnapshot snapshot, long dayStartMs) 
     }
     return (isArchived
             ? fetchPeerDigests(seal)
-            : readSnapshot(StoreSnapshot.Reader.BACKGROUND, snapshot -> {
+            : readFlushedRows(snapshot -> {
                   checkSeal(snapshot, seal);
                   return DigestMap.of(snapshot.getSealedRows().computeAdvertiserDigests(seal.dayStartMs()));
                 }))

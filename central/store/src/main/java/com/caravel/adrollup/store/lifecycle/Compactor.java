@@ -44,7 +44,13 @@ final class Compactor {
   /** After a long job fails, as on a full disk, none starts for this many times its duration. */
   private static final int LONG_JOB_BACKOFF_FACTOR = 4;
 
-  private final StoreState state;
+  /** A backfill that adds this share to a day is sealed once it ends. Pauses can thus cost nine seals in all. */
+private static final double MIN_BACKFILL_GROWTH = 1.0 / 8;
+
+/** While a backfill continues, a day that it has doubled is sealed after this share of a stability period. */
+private static final double BACKFILL_PERIOD_COUNT = 0.3;
+
+private final StoreState state;
   private final CompactionJobSelector selector;
   private final Set<Partition> busyPartitions = new HashSet<>();
   private final JobExecutor executor;
@@ -69,7 +75,10 @@ final class Compactor {
   /** The monotonic time from which all days are idle, provided that the memtables are empty. */
   private long storeIdleTimeMs;
 
-  private long longJobTimeMs = Long.MIN_VALUE;
+  /** The monotonic time from which all closed days are idle. */
+private long backfillIdleTimeMs;
+
+private long longJobTimeMs = Long.MIN_VALUE;
   private int runningLongJobCount;
   private boolean timerScheduled;
   private boolean awaitingRetry;
@@ -220,6 +229,9 @@ final class Compactor {
     storeIdleTimeMs =
         state.getMonotonicMs() + state.getLimits().flushIntervalMs() / CHECKS_PER_INTERVAL;
     partitions.forEach(partition -> rollupTimesMs.put(partition, getRollupTimeMs()));
+if (partitions.stream().anyMatch(partition -> selector.getDayAge(partition.getDayStartMs(), 0).isClosed())) {
+backfillIdleTimeMs = state.getMonotonicMs() + DayActivity.IDLE_INTERVAL_COUNT * state.getLimits().flushIntervalMs();
+}
     partitions.stream()
         .collect(
             Collectors.groupingBy(
@@ -376,7 +388,7 @@ final class Compactor {
 
   private boolean isSealDue(long dayStartMs, DayAge age, boolean idle) {
     // An archived day is not sealed again, so waiting for more stability would gain nothing.
-    boolean isFinal = idle && age.isClosed() && selector.isArchiveDue(dayStartMs);
+    boolean isFinal = idle && age.isClosed() && (selector.isArchiveDue(dayStartMs) || isBackfillComplete(dayStartMs, age));
     return reservesDays
         && state
             .getLimits()
@@ -384,12 +396,30 @@ final class Compactor {
             .isSealDue(selector.listSealable(dayStartMs), isFinal ? DayAge.FINAL : age, idle);
   }
 
-  /** Stops checking an idle day, or defers it if time alone will give it a job. */
+  /**
+ * Returns whether a closed day should be sealed before it is stable, because reports of its many unsealed rows are slow.
+ * Senders reach a day at different times, so it is not enough that the day itself is idle.
+ */
+private boolean isBackfillComplete(long dayStartMs, DayAge age) {
+double growth = computeGrowth(dayStartMs);
+return (growth >= MIN_BACKFILL_GROWTH && state.getMonotonicMs() >= backfillIdleTimeMs)
+|| (growth >= 1 && age.stablePeriodCount() >= BACKFILL_PERIOD_COUNT);
+}
+
+/** Returns the ratio of the day's unsealed rows to its sealed ones. */
+private double computeGrowth(long dayStartMs) {
+List<Partition> day = selector.listSealable(dayStartMs);
+long sealedRowCount = Partition.countRows(day.stream().filter(Partition::isSealed).toList());
+return (double) (Partition.countRows(day) - sealedRowCount) / Math.max(1, sealedRowCount);
+}
+
+/** Stops checking an idle day, or defers it if time alone will give it a job. */
   private void settleDay(long dayStartMs, List<Partition> day) {
     if (selector.selectMerge(day, true, DayAge.FINAL, this::isRollupDue).isPresent()
         || isSealDue(dayStartMs, DayAge.FINAL, true)
         || !listReserved(dayStartMs).isEmpty()) {
-      getActivity(dayStartMs).deferJobs();
+      boolean awaitsBackfill = reservesDays && listReserved(dayStartMs).isEmpty() && selector.getDayAge(dayStartMs, 0).isClosed() && computeGrowth(dayStartMs) >= MIN_BACKFILL_GROWTH;
+getActivity(dayStartMs).deferJobs(awaitsBackfill);
     } else if (busyPartitions.stream()
         .noneMatch(partition -> partition.getDayStartMs() == dayStartMs)) {
       activityByDay.remove(dayStartMs);

@@ -10,7 +10,7 @@ import java.util.List;
  */
 final class DayActivity {
   /** A day is idle once no flush has written to it for this many flush intervals. */
-  private static final int IDLE_INTERVAL_COUNT = 2;
+  static final int IDLE_INTERVAL_COUNT = 2;
 
   /** The flush intervals in a stability period of {@link DayAge}. */
   private static final int PERIOD_INTERVAL_COUNT = 30;
@@ -70,9 +70,9 @@ final class DayActivity {
     return ((double) nowMs - growthTimeMs) / getPeriodMs();
   }
 
-  /** Skips the day for one period, because its only jobs are those that need more stability. */
-  void deferJobs() {
-    checkTimeMs = state.getMonotonicMs() + getPeriodMs();
+  /** Skips the day for one period, or briefly, because its only jobs are those that need more stability. */
+void deferJobs(boolean isBrief) {
+checkTimeMs = state.getMonotonicMs() + (isBrief ? state.getLimits().flushIntervalMs() / 2 : getPeriodMs());
   }
 
   /** Skips the day, in which no job is waiting, until it changes or time has passed. */
