@@ -35,7 +35,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Polls the closed days of the shard's other replicas once per flush interval, and runs the tasks
- * of a {@link SealPlanner}. A large day takes all background threads, so it runs alone. Small days overlap: one build and two adoptions. Event loop only.
+ * of a {@link SealPlanner}. A large day takes all background threads, so it runs alone. Small days
+ * overlap: one build and two adoptions. Event loop only.
  */
 final class SealCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(SealCoordinator.class);
@@ -44,10 +45,10 @@ final class SealCoordinator {
 
   private static final int MAX_ADOPTION_COUNT = 2;
 
-/** While days are due, polls are this frequent, so that an adoption follows its build at once. */
-private static final long BUSY_POLL_INTERVAL_MS = 1_000;
+  /** While days are due, polls are this frequent, so that an adoption follows its build at once. */
+  private static final long BUSY_POLL_INTERVAL_MS = 1_000;
 
-private final ReplicaContext context;
+  private final ReplicaContext context;
   private final BooleanSupplier isReady;
   private final DaySealer sealer;
   private final SealPlanner planner = new SealPlanner(this::computeRank);
@@ -57,8 +58,8 @@ private final ReplicaContext context;
 
   private final Map<Long, Task> runningTasksByDay = new TreeMap<>();
 
-/** The time from which a poll counts as the planner's next one. */
-private long nextCountedPollMs;
+  /** The time from which a poll counts as the planner's next one. */
+  private long nextCountedPollMs;
 
   private int dueDayCount;
   private int sealedDayCount;
@@ -95,7 +96,11 @@ private long nextCountedPollMs;
     List<DayState> days = sealer.listDays();
     return new SealProtocol.ListResponse(
         SealProtocol.computeFingerprint(days) == request.fingerprint() ? null : days,
-        runningTasksByDay.values().stream().filter(task -> task.adopted() == null).map(Task::rows).findFirst().orElse(null));
+        runningTasksByDay.values().stream()
+            .filter(task -> task.adopted() == null)
+            .map(Task::rows)
+            .findFirst()
+            .orElse(null));
   }
 
   private CompletableFuture<Message<Empty>> readFile(SealProtocol.ReadRequest request) {
@@ -113,7 +118,11 @@ private long nextCountedPollMs;
   }
 
   private void schedulePoll() {
-    context.getLoop().schedule(Math.min(getPollIntervalMs(), dueDayCount > 0 ? BUSY_POLL_INTERVAL_MS : Long.MAX_VALUE), this::pollPeers);
+    context
+        .getLoop()
+        .schedule(
+            Math.min(getPollIntervalMs(), dueDayCount > 0 ? BUSY_POLL_INTERVAL_MS : Long.MAX_VALUE),
+            this::pollPeers);
   }
 
   private void pollPeers() {
@@ -148,10 +157,10 @@ private long nextCountedPollMs;
                     () -> {
                       daysByPeer = responses;
                       if (context.getNowMs() >= nextCountedPollMs) {
-nextCountedPollMs = context.getNowMs() + getPollIntervalMs();
-planner.startPoll();
-}
-startTasks();
+                        nextCountedPollMs = context.getNowMs() + getPollIntervalMs();
+                        planner.startPoll();
+                      }
+                      startTasks();
                       schedulePoll();
                     }));
   }
@@ -184,9 +193,15 @@ startTasks();
       }
       planner.selectTask(day, peers).ifPresent(tasks::add);
     }
-    tasks.sort(Comparator.comparingInt(task -> task.adopted() == null ? computeRank(task.dayStartMs()) : -1));
+    tasks.sort(
+        Comparator.comparingInt(
+            task -> task.adopted() == null ? computeRank(task.dayStartMs()) : -1));
     for (Task task : tasks) {
-      if (!isReady.getAsBoolean() || context.isRetired() || !(runningTasksByDay.isEmpty() || isSmall(task) || runningTasksByDay.containsKey(task.dayStartMs()))) {
+      if (!isReady.getAsBoolean()
+          || context.isRetired()
+          || !(runningTasksByDay.isEmpty()
+              || isSmall(task)
+              || runningTasksByDay.containsKey(task.dayStartMs()))) {
         // Later small tasks would starve a large one.
         return;
       } else if (hasCapacity(task)) {
@@ -199,12 +214,16 @@ startTasks();
     boolean isBuild = task.adopted() == null;
     return !runningTasksByDay.containsKey(task.dayStartMs())
         && runningTasksByDay.values().stream().allMatch(this::isSmall)
-        && runningTasksByDay.values().stream().filter(running -> (running.adopted() == null) == isBuild).count() < (isBuild ? 1 : MAX_ADOPTION_COUNT);
+        && runningTasksByDay.values().stream()
+                .filter(running -> (running.adopted() == null) == isBuild)
+                .count()
+            < (isBuild ? 1 : MAX_ADOPTION_COUNT);
   }
 
   /** Such a task holds a background thread no longer than a merge does. */
   private boolean isSmall(Task task) {
-    return task.rows().rowCount() <= context.environment().settings().get(StoreSettings.SEGMENT_ROWS);
+    return task.rows().rowCount()
+        <= context.environment().settings().get(StoreSettings.SEGMENT_ROWS);
   }
 
   /** The replicas take turns by day, so that a backlog of days is built by all of them. */
@@ -218,7 +237,9 @@ startTasks();
     long startMs = context.getNowMs();
     boolean isBuild = task.adopted() == null;
     // A build takes the day's present rows, which can be more than the reserved ones.
-    Task runningTask = isBuild ? new Task(
+    Task runningTask =
+        isBuild
+            ? new Task(
                 task.dayStartMs(),
                 days.stream()
                     .filter(day -> day.dayStartMs() == task.dayStartMs())
@@ -228,7 +249,7 @@ startTasks();
                 null)
             : task;
     runningTasksByDay.put(task.dayStartMs(), runningTask);
-CompletableFuture<?> result = isBuild ? sealer.sealDay(task.dayStartMs()) : adoptDay(task);
+    CompletableFuture<?> result = isBuild ? sealer.sealDay(task.dayStartMs()) : adoptDay(task);
     context
         .getLoop()
         .haltOnFailure(
@@ -236,7 +257,8 @@ CompletableFuture<?> result = isBuild ? sealer.sealDay(task.dayStartMs()) : adop
                 (_, failure) -> {
                   runningTasksByDay.remove(task.dayStartMs());
                   recordOutcome(task, context.getNowMs() - startMs, failure);
-                  startTasks(); return true;
+                  startTasks();
+                  return true;
                 },
                 context.getLoop()));
   }

@@ -1,9 +1,9 @@
 package com.caravel.adrollup.serving;
 
-import com.caravel.adrollup.serving.lifecycle.TableRecounter;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.serving.lifecycle.LayoutCatalog;
 import com.caravel.adrollup.serving.lifecycle.TableMaintainer;
+import com.caravel.adrollup.serving.lifecycle.TableRecounter;
 import com.caravel.adrollup.serving.lifecycle.TableStore;
 import com.caravel.adrollup.serving.placement.ServingSettings;
 import com.caravel.adrollup.serving.routing.TableRouter;
@@ -36,7 +36,7 @@ public final class ServingService {
   private final TableStore store;
   private final TableMaintainer maintainer;
   private final TableRecounter recounter;
-private final TableRouter router;
+  private final TableRouter router;
 
   /** {@code storeBytes} supplies the size of the shard's store, on any thread. */
   public ServingService(QueryService queries, LongSupplier storeBytes) {
@@ -45,8 +45,8 @@ private final TableRouter router;
     catalog = new LayoutCatalog(environment);
     store = new TableStore(environment);
     maintainer = new TableMaintainer(environment, catalog, store, storeBytes);
-    recounter = new TableRecounter(environment, catalog, store);
-router = new TableRouter(queries, catalog, store, index);
+    recounter = new TableRecounter(environment, catalog, store, maintainer);
+    router = new TableRouter(queries, catalog, store, index);
     new SealExporter(environment, index).registerEndpoints();
   }
 
@@ -89,7 +89,7 @@ router = new TableRouter(queries, catalog, store, index);
         store.sumTableBytes(),
         maintainer.getBuildCount(),
         recounter.getRecountCount(),
-store.getCorruptCount(),
+        store.getCorruptCount(),
         maintainer.getDiskRefusalCount(),
         router.getStatus());
   }
@@ -109,7 +109,7 @@ store.getCorruptCount(),
                 .thenRun(
                     () -> {
                       maintainer.startRound();
-recounter.startRound();
+                      recounter.startRound();
                       scheduleRound();
                     }));
   }

@@ -18,6 +18,6 @@ public record ServingStatus(
     long tableBytes,
     long buildCount,
     long recountCount,
-long corruptCount,
+    long corruptCount,
     long diskRefusalCount,
     RoutingStatus routing) {}

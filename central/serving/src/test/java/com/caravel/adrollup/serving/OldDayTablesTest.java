@@ -1,35 +1,46 @@
 package com.caravel.adrollup.serving;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import com.caravel.adrollup.simulation.SimulatedDisk;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.event.Event;
-import org.junit.jupiter.api.Test;
 import com.caravel.adrollup.model.event.EventType;
-import java.util.stream.IntStream;
+import com.caravel.adrollup.simulation.SimulatedDisk;
+import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.StoreSnapshot;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
-import com.caravel.adrollup.model.Json;
-import com.caravel.adrollup.store.StoreSnapshot;
-import java.io.IOException;
-import com.caravel.adrollup.store.Retention;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
 /** Checks that a sealed day's tables are recounted, and that they answer for its archived rows. */
 class OldDayTablesTest {
   private static final long DAY_START_MS = ServingCluster.FIRST_DAY_MS;
   private static final long ADVERTISER = 1;
   private static final List<String> FIRST_SHARD = List.of("central-1", "central-2", "central-3");
 
-  private final ServingCluster cluster = new ServingCluster(1, 2, ServingCluster.SETTINGS.with("serving_partition_rows", "1000"));
+  private final ServingCluster cluster =
+      new ServingCluster(1, 2, ServingCluster.SETTINGS.with("serving_partition_rows", "1000"));
 
   @BeforeEach
   void sealEvents() {
     cluster.foldEvents(
         IntStream.range(0, 300)
-            .mapToObj(index -> Event.builder("event-" + index, DAY_START_MS + index * 90_000L, EventType.IMPRESSION, ADVERTISER)
-                        .setPublisher("publisher-" + index % 23).setCostMicros(index).build())
+            .mapToObj(
+                index ->
+                    Event.builder(
+                            "event-" + index,
+                            DAY_START_MS + index * 90_000L,
+                            EventType.IMPRESSION,
+                            ADVERTISER)
+                        .setPublisher("publisher-" + index % 23)
+                        .setCostMicros(index)
+                        .build())
             .toList());
     cluster.sealDays();
   }
@@ -44,9 +55,12 @@ class OldDayTablesTest {
 
     cluster.simulation.runFor(800 * ServingCluster.ROUND_MS);
 
-    assertThat(cluster.listHoldersByFile().keySet()).hasSize(1).doesNotContainAnyElementsOf(wrongFiles);
+    assertThat(cluster.listHoldersByFile().keySet())
+        .hasSize(1)
+        .doesNotContainAnyElementsOf(wrongFiles);
     assertThat(cluster.sumStatuses(ServingStatus::recountCount)).isPositive();
-    assertThat(ServingCluster.countServingRows(cluster.checkRequest("central-1", createRequest()))).isPositive();
+    assertThat(ServingCluster.countServingRows(cluster.checkRequest("central-1", createRequest())))
+        .isPositive();
   }
 
   @Test
@@ -61,11 +75,19 @@ class OldDayTablesTest {
     }
     cluster.waitForTables();
 
-    assertThat(cluster.listHoldersByFile().values()).singleElement().satisfies(holders -> assertThat(holders).hasSize(2));
+    assertThat(cluster.listHoldersByFile().values())
+        .singleElement()
+        .satisfies(holders -> assertThat(holders).hasSize(2));
     for (String nodeName : cluster.listRunningNodes()) {
       JsonNode answer = cluster.executeRequest(nodeName, createRequest());
       assertThat(ServingCluster.countServingRows(answer)).isPositive();
-      assertThat(answer.get("rows").valueStream().mapToLong(row -> row.get("impressions").asLong()).sum()).isEqualTo(300);
+      assertThat(
+              answer
+                  .get("rows")
+                  .valueStream()
+                  .mapToLong(row -> row.get("impressions").asLong())
+                  .sum())
+          .isEqualTo(300);
     }
   }
 
@@ -80,14 +102,16 @@ class OldDayTablesTest {
     cluster.waitForTables();
 
     assertThat(cluster.archive.getDownloadedBytes()).isEqualTo(downloadedBytes);
-    assertThat(ServingCluster.countServingRows(cluster.checkRequest("central-1", createRequest()))).isZero();
+    assertThat(ServingCluster.countServingRows(cluster.checkRequest("central-1", createRequest())))
+        .isZero();
   }
 
   @Test
   void tablesAreDeletedWhenTheCubesMove() {
     archiveDay();
 
-    cluster.changeSettings(settings -> settings.with("archive_cubes_after", "2d"), Retention.KEEP_ALL);
+    cluster.changeSettings(
+        settings -> settings.with("archive_cubes_after", "2d"), Retention.KEEP_ALL);
     cluster.waitForTables();
 
     assertThat(cluster.sumStatuses(ServingStatus::tableCount)).isZero();
@@ -95,8 +119,11 @@ class OldDayTablesTest {
 
   private void archiveDay() {
     cluster.waitForTables();
-    cluster.changeSettings(settings -> settings.with("archive_url", "/archive").with("archive_after", "2d"), Retention.KEEP_ALL);
-    cluster.simulation.runUntil(() -> cluster.listRunningNodes().stream().allMatch(this::hasArchivedRows), 4_000_000);
+    cluster.changeSettings(
+        settings -> settings.with("archive_url", "/archive").with("archive_after", "2d"),
+        Retention.KEEP_ALL);
+    cluster.simulation.runUntil(
+        () -> cluster.listRunningNodes().stream().allMatch(this::hasArchivedRows), 4_000_000);
     cluster.waitForTables();
   }
 
@@ -121,7 +148,12 @@ class OldDayTablesTest {
   }
 
   private static ObjectNode createRequest() {
-    ObjectNode request = Json.MAPPER.createObjectNode().put("advertiser", ADVERTISER).put("from", DAY_START_MS).put("to", DAY_START_MS + ServingCluster.DAY_MS);
+    ObjectNode request =
+        Json.MAPPER
+            .createObjectNode()
+            .put("advertiser", ADVERTISER)
+            .put("from", DAY_START_MS)
+            .put("to", DAY_START_MS + ServingCluster.DAY_MS);
     request.putArray("group_by").add("publisher");
     return request;
   }

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.serving;
 
-import com.caravel.adrollup.simulation.MemoryStorage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.engine.ShardEngine;
@@ -19,6 +18,7 @@ import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.output.JsonReportWriter;
 import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.serving.placement.TableKey;
+import com.caravel.adrollup.simulation.MemoryStorage;
 import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.DaySealer;
@@ -78,7 +78,7 @@ final class ServingCluster {
       ServingService serving) {}
 
   final MemoryStorage archive = new MemoryStorage();
-final Simulation simulation;
+  final Simulation simulation;
   private final Map<String, Node> nodesByName = new TreeMap<>();
   private final List<Event> sentEvents = new ArrayList<>();
   private final int maxRoundRowCount;

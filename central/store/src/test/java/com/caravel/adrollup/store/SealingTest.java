@@ -1,6 +1,5 @@
 package com.caravel.adrollup.store;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +20,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,49 +87,58 @@ class SealingTest {
   }
 
   @Test
-void aBackfilledDayIsDueSoonAfterTheBackfillEnds() {
-StoreFixture store = createStore(1, Settings.DEFAULTS);
-DaySealer sealer = store.getStore().startSealing();
-backfillDay(store, DAY_START_MS, 80);
-assertThat(countIntervalsUntilDue(store, sealer, () -> {})).isBetween(2, 4);
+  void aBackfilledDayIsDueSoonAfterTheBackfillEnds() {
+    StoreFixture store = createStore(1, Settings.DEFAULTS);
+    DaySealer sealer = store.getStore().startSealing();
+    backfillDay(store, DAY_START_MS, 80);
+    assertThat(countIntervalsUntilDue(store, sealer, () -> {})).isBetween(2, 4);
 
-store.await(sealer.sealDay(DAY_START_MS));
-backfillDay(store, DAY_START_MS, 10);
-assertThat(countIntervalsUntilDue(store, sealer, () -> {})).isBetween(2, 4);
+    store.await(sealer.sealDay(DAY_START_MS));
+    backfillDay(store, DAY_START_MS, 10);
+    assertThat(countIntervalsUntilDue(store, sealer, () -> {})).isBetween(2, 4);
 
-store.await(sealer.sealDay(DAY_START_MS));
-backfillDay(store, DAY_START_MS, 10);
-assertThat(countIntervalsUntilDue(store, sealer, () -> {})).isGreaterThan(9 * 30);
-}
+    store.await(sealer.sealDay(DAY_START_MS));
+    backfillDay(store, DAY_START_MS, 10);
+    assertThat(countIntervalsUntilDue(store, sealer, () -> {})).isGreaterThan(9 * 30);
+  }
 
-@Test
-void aDayWaitsLongerWhileTheBackfillContinuesInOthers() {
-StoreFixture store = createStore(1, Settings.DEFAULTS);
-DaySealer sealer = store.getStore().startSealing();
-backfillDay(store, DAY_START_MS, 80);
+  @Test
+  void aDayWaitsLongerWhileTheBackfillContinuesInOthers() {
+    StoreFixture store = createStore(1, Settings.DEFAULTS);
+    DaySealer sealer = store.getStore().startSealing();
+    backfillDay(store, DAY_START_MS, 80);
 
-int intervalCount = countIntervalsUntilDue(store, sealer, () -> backfillDay(store, DAY_START_MS + Grain.DAY.getWidthMs(), 1));
+    int intervalCount =
+        countIntervalsUntilDue(
+            store, sealer, () -> backfillDay(store, DAY_START_MS + Grain.DAY.getWidthMs(), 1));
 
-assertThat(intervalCount).isBetween(9, 11);
-}
+    assertThat(intervalCount).isBetween(9, 11);
+  }
 
-private void backfillDay(StoreFixture store, long dayStartMs, int eventCount) {
-foldEvents(IntStream.range(0, eventCount).mapToObj(index -> Event.builder(offset + "-" + index, dayStartMs, EventType.CLICK, 7).build()).toList(), store);
-}
+  private void backfillDay(StoreFixture store, long dayStartMs, int eventCount) {
+    foldEvents(
+        IntStream.range(0, eventCount)
+            .mapToObj(
+                index ->
+                    Event.builder(offset + "-" + index, dayStartMs, EventType.CLICK, 7).build())
+            .toList(),
+        store);
+  }
 
-private static int countIntervalsUntilDue(StoreFixture store, DaySealer sealer, Runnable intervalAction) {
-for (int count = 0; count < 1_000; count++) {
-if (sealer.listDays().getFirst().reservedRows() != null) {
-return count;
-}
-intervalAction.run();
-store.getSimulation().runFor(Settings.DEFAULTS.getMillis(StoreSettings.FLUSH_INTERVAL));
-}
-throw new AssertionError("The sealing of the first day is not due after 1,000 intervals");
-}
+  private static int countIntervalsUntilDue(
+      StoreFixture store, DaySealer sealer, Runnable intervalAction) {
+    for (int count = 0; count < 1_000; count++) {
+      if (sealer.listDays().getFirst().reservedRows() != null) {
+        return count;
+      }
+      intervalAction.run();
+      store.getSimulation().runFor(Settings.DEFAULTS.getMillis(StoreSettings.FLUSH_INTERVAL));
+    }
+    throw new AssertionError("The sealing of the first day is not due after 1,000 intervals");
+  }
 
-@Test
-void rejectsEachFileOfOtherRows() {
+  @Test
+  void rejectsEachFileOfOtherRows() {
     List<Event> events = new RandomEvents(new SplittableRandom(1)).createEvents(3000);
     EventBuilder last = Event.builder("last", DAY_START_MS, EventType.CLICK, 7);
     StoreFixture faulty = createStore(1, Settings.DEFAULTS);

@@ -82,8 +82,12 @@ public final class ServingFeature implements Feature {
         "adrollup_serving_builds_total",
         "Serving tables that this node has built.",
         status.buildCount());
-    sink.addCounter("adrollup_serving_recounts_total", "Serving tables that this node has recounted from raw rows and found right.", status.recountCount());
-sink.addCounter("adrollup_serving_corrupt_tables_total",
+    sink.addCounter(
+        "adrollup_serving_recounts_total",
+        "Serving tables that this node has recounted from raw rows and found right.",
+        status.recountCount());
+    sink.addCounter(
+        "adrollup_serving_corrupt_tables_total",
         "Serving tables that this node has deleted as corrupt or wrong.",
         status.corruptCount());
     sink.addCounter(

@@ -87,11 +87,11 @@ final class Assignment {
   }
 
   /** Gives up until the goal changes. The shards answer for the table. */
-void abandon() {
-isAbandoned = true;
-}
+  void abandon() {
+    isAbandoned = true;
+  }
 
-boolean isAbandoned() {
+  boolean isAbandoned() {
     return isAbandoned;
   }
 }

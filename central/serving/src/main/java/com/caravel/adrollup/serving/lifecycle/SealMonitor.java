@@ -147,9 +147,9 @@ final class SealMonitor {
             .filter(day -> !seals.containsKey(day))
             .forEach(result.pendingDays()::add);
         Set<Long> oldDays = new HashSet<>(replica.archivedDays());
-replica.pendingDays().forEach(oldDays::remove);
-replica.seals().forEach(seal -> oldDays.remove(seal.dayStartMs()));
-archivedDays.addAll(oldDays);
+        replica.pendingDays().forEach(oldDays::remove);
+        replica.seals().forEach(seal -> oldDays.remove(seal.dayStartMs()));
+        archivedDays.addAll(oldDays);
       }
     }
     result.sealsByDay().keySet().removeAll(result.pendingDays());

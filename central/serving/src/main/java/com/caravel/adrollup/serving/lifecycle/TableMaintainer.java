@@ -1,7 +1,6 @@
 package com.caravel.adrollup.serving.lifecycle;
 
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.serving.shard.SealIndex;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.serving.build.TableTooLargeException;
 import com.caravel.adrollup.serving.lifecycle.TableTransfer.Copy;
@@ -9,6 +8,7 @@ import com.caravel.adrollup.serving.placement.ServingSettings;
 import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.serving.placement.TablePlacement;
 import com.caravel.adrollup.serving.placement.TableSlot;
+import com.caravel.adrollup.serving.shard.SealIndex;
 import com.caravel.adrollup.serving.table.CorruptTableException;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -136,6 +136,10 @@ public final class TableMaintainer {
   /** Deletes the tables that hold a purged advertiser or an expired day, or all if they are off. */
   public void applySettings() {
     store.deleteTables(this::isForbidden);
+  }
+
+  BuildSlots.Lane getLane(DayLayout layout) {
+    return slots.getLane(layout);
   }
 
   private boolean isForbidden(TableManifest manifest) {
@@ -328,12 +332,13 @@ public final class TableMaintainer {
       // The next attempt need not wait for a round.
       assignment.peerCopies = List.of();
       storeChangeCount = -1;
-} else if (Futures.unwrap(failure) instanceof ServiceException error && error.getCode().equals(SealIndex.ARCHIVED_CODE)) {
-LOGGER.info("The shards will answer for {}, whose rows are archived", assignment.key);
-assignment.abandon();
-storeChangeCount = -1;
-} else {
-LOGGER.info(
+    } else if (Futures.unwrap(failure) instanceof ServiceException error
+        && error.getCode().equals(SealIndex.ARCHIVED_CODE)) {
+      LOGGER.info("The shards will answer for {}, whose rows are archived", assignment.key);
+      assignment.abandon();
+      storeChangeCount = -1;
+    } else {
+      LOGGER.info(
           "The serving table of {} failed, and will be tried again: {}",
           assignment.key,
           Futures.unwrap(failure).toString());

@@ -1,9 +1,7 @@
 package com.caravel.adrollup.serving.shard;
 
-import com.caravel.adrollup.model.error.ErrorCategory;
-import com.caravel.adrollup.transport.Lane;
-import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.serving.placement.TableSlot;
@@ -18,15 +16,14 @@ import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.ScanSource;
 import com.caravel.adrollup.store.SealedRows;
 import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.transport.StateFile;
 import com.caravel.adrollup.transport.WorkerPool;
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.io.IOException;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,7 +40,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,13 +51,13 @@ import org.slf4j.LoggerFactory;
 public final class SealIndex {
   private static final Logger LOGGER = LoggerFactory.getLogger(SealIndex.class);
 
-/** The code with which an export of an archived day fails. */
-public static final String ARCHIVED_CODE = "seal_archived";
+  /** The code with which an export of an archived day fails. */
+  public static final String ARCHIVED_CODE = "seal_archived";
 
-private static final long PEER_TIMEOUT_MS = 5_000;
+  private static final long PEER_TIMEOUT_MS = 5_000;
 
-/** The peers are asked for an archived seal's digests in one of this many updates. */
-private static final int UPDATES_PER_PEER_REQUEST = 30;
+  /** The peers are asked for an archived seal's digests in one of this many updates. */
+  private static final int UPDATES_PER_PEER_REQUEST = 30;
 
   /** Half of the growth from which a day is sealed again, as a divisor. */
   private static final int GROWN_SHARE_DIVISOR = 1024;
@@ -73,14 +69,14 @@ private static final int UPDATES_PER_PEER_REQUEST = 30;
   private final Map<Seal, Entry> entriesBySeal = new ConcurrentHashMap<>();
   private final OpenDayIndex openDays;
   private final RangePins pins;
-private final SealIndexFiles files;
+  private final SealIndexFiles files;
 
   /** Those of the ranges of open days that were asked for since the last update. */
   private final Map<Seal, Entry> rangeEntriesBySeal = new HashMap<>();
 
   private SealList sealList = new SealList(false, 0, null);
   private long updateCount;
-private boolean isUpdating;
+  private boolean isUpdating;
   private boolean mayHaveObsoleteFiles = true;
 
   public SealIndex(NodeEnvironment environment, Supplier<StoreSnapshot> snapshotSupplier) {
@@ -88,8 +84,13 @@ private boolean isUpdating;
     this.snapshotSupplier = snapshotSupplier;
     openDays = new OpenDayIndex(environment, snapshotSupplier);
     pins = new RangePins(environment, snapshotSupplier);
-files = new SealIndexFiles(environment.disk());
-environment.rpc().register(SealProtocol.GET_DIGESTS, (_, request) -> CompletableFuture.completedFuture(Message.of(getAdvertisers(request.body()))));
+    files = new SealIndexFiles(environment.disk());
+    environment
+        .rpc()
+        .register(
+            SealProtocol.GET_DIGESTS,
+            (_, request) ->
+                CompletableFuture.completedFuture(Message.of(getAdvertisers(request.body()))));
     environment
         .rpc()
         .register(
@@ -118,13 +119,16 @@ environment.rpc().register(SealProtocol.GET_DIGESTS, (_, request) -> Completable
     }
     isUpdating = true;
     Set<Seal> attemptedSeals = new HashSet<>();
-boolean includesArchived = updateCount++ % UPDATES_PER_PEER_REQUEST == 0;
+    boolean includesArchived = updateCount++ % UPDATES_PER_PEER_REQUEST == 0;
     var _ =
         Futures.repeatWhile(
                 environment.loop(),
                 () -> {
                   Optional<Seal> next =
-                      publishDays().stream().filter(seal -> includesArchived || !wasListedAsArchived(seal)).filter(attemptedSeals::add).findFirst();
+                      publishDays().stream()
+                          .filter(seal -> includesArchived || !wasListedAsArchived(seal))
+                          .filter(attemptedSeals::add)
+                          .findFirst();
                   return next.isPresent()
                       ? indexSeal(next.get()).thenApply(_ -> true)
                       : CompletableFuture.completedFuture(false);
@@ -152,11 +156,16 @@ boolean includesArchived = updateCount++ % UPDATES_PER_PEER_REQUEST == 0;
   }
 
   /**
-   * Returns the seals that the replica has on its disk now, indexed or not, or none while it is not answering.
+   * Returns the seals that the replica has on its disk now, indexed or not, or none while it is not
+   * answering.
    */
   public List<Seal> listCurrentSeals() {
     return readDays(_ -> true, _ -> {}).stream()
-.flatMap(days -> days.seals().stream().filter(seal -> !days.archivedDays().contains(seal.dayStartMs()))).toList();
+        .flatMap(
+            days ->
+                days.seals().stream()
+                    .filter(seal -> !days.archivedDays().contains(seal.dayStartMs())))
+        .toList();
   }
 
   /**
@@ -193,7 +202,8 @@ boolean includesArchived = updateCount++ % UPDATES_PER_PEER_REQUEST == 0;
     if (!snapshot.getSealedRows().getSealDigest(seal.dayStartMs()).equals(seal.digest())) {
       throw createUnavailableError(seal);
     } else if (isArchived(snapshot, seal.dayStartMs())) {
-      throw new ServiceException(ErrorCategory.NOT_FOUND, ARCHIVED_CODE, "No table is built from the archived " + seal);
+      throw new ServiceException(
+          ErrorCategory.NOT_FOUND, ARCHIVED_CODE, "No table is built from the archived " + seal);
     }
   }
 
@@ -245,15 +255,21 @@ boolean includesArchived = updateCount++ % UPDATES_PER_PEER_REQUEST == 0;
                     .whenComplete((_, _) -> snapshot.close()));
   }
 
-  /** Applies {@code reader} to the flushed rows, on a worker. It may take any time, and causes no flush. */
-private <T> CompletableFuture<T> readFlushedRows(Function<StoreSnapshot, T> reader) {
-try (StoreSnapshot snapshot = snapshotSupplier.get()) {
-StoreSnapshot flushed = snapshot.pinFlushedRows();
-return environment.loop().offload(WorkerPool.TABLE_EXPORT, () -> reader.apply(flushed)).whenComplete((_, _) -> flushed.close());
-}
-}
+  /**
+   * Applies {@code reader} to the flushed rows, on a worker. It may take any time, and causes no
+   * flush.
+   */
+  private <T> CompletableFuture<T> readFlushedRows(Function<StoreSnapshot, T> reader) {
+    try (StoreSnapshot snapshot = snapshotSupplier.get()) {
+      StoreSnapshot flushed = snapshot.pinFlushedRows();
+      return environment
+          .loop()
+          .offload(WorkerPool.TABLE_EXPORT, () -> reader.apply(flushed))
+          .whenComplete((_, _) -> flushed.close());
+    }
+  }
 
-private void updateOpenDays(boolean isEnabled) {
+  private void updateOpenDays(boolean isEnabled) {
     pins.releaseIdlePins();
     rangeEntriesBySeal.clear();
     openDays.updateIndex(
@@ -333,11 +349,11 @@ private void updateOpenDays(boolean isEnabled) {
         }
         if (isArchived(snapshot, dayStartMs)) {
           days.archivedDays().add(dayStartMs);
-if (!keepsArchivedTables(dayStartMs)) {
-continue;
-}
-}
-if (seal.isPresent() && isListed.test(seal.get())) {
+          if (!keepsArchivedTables(dayStartMs)) {
+            continue;
+          }
+        }
+        if (seal.isPresent() && isListed.test(seal.get())) {
           days.seals().add(seal.get());
         } else {
           days.pendingDays().add(dayStartMs);
@@ -351,16 +367,17 @@ if (seal.isPresent() && isListed.test(seal.get())) {
   }
 
   /** Tables stay for as long as cubes do. */
-private boolean keepsArchivedTables(long dayStartMs) {
-return environment.clock().getWallTimeMs() - dayStartMs - TableKey.DAY_MS < environment.settings().getMillis(ArchiveSettings.CUBES_AFTER);
-}
+  private boolean keepsArchivedTables(long dayStartMs) {
+    return environment.clock().getWallTimeMs() - dayStartMs - TableKey.DAY_MS
+        < environment.settings().getMillis(ArchiveSettings.CUBES_AFTER);
+  }
 
-private boolean wasListedAsArchived(Seal seal) {
-ReplicaDays days = sealList.days();
-return days != null && days.archivedDays().contains(seal.dayStartMs());
-}
+  private boolean wasListedAsArchived(Seal seal) {
+    ReplicaDays days = sealList.days();
+    return days != null && days.archivedDays().contains(seal.dayStartMs());
+  }
 
-private static Optional<Seal> findSeal(StoreSnapshot snapshot, long dayStartMs) {
+  private static Optional<Seal> findSeal(StoreSnapshot snapshot, long dayStartMs) {
     try {
       RowDigest digest = snapshot.getSealedRows().getSealDigest(dayStartMs);
       return digest.equals(RowDigest.EMPTY)
@@ -372,8 +389,14 @@ private static Optional<Seal> findSeal(StoreSnapshot snapshot, long dayStartMs) 
   }
 
   private CompletableFuture<Boolean> indexSeal(Seal seal) {
-    return environment.loop().offload(WorkerPool.DISK, () -> files.readDigests(seal))
-        .thenCompose(stored -> stored.map(CompletableFuture::completedFuture).orElseGet(() -> computeDigests(seal)))
+    return environment
+        .loop()
+        .offload(WorkerPool.DISK, () -> files.readDigests(seal))
+        .thenCompose(
+            stored ->
+                stored
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> computeDigests(seal)))
         .handle(
             (advertisers, failure) -> {
               if (failure == null) {
@@ -394,18 +417,36 @@ private static Optional<Seal> findSeal(StoreSnapshot snapshot, long dayStartMs) 
     }
     return (isArchived
             ? fetchPeerDigests(seal)
-            : readFlushedRows(snapshot -> {
+            : readFlushedRows(
+                snapshot -> {
                   checkSeal(snapshot, seal);
-                  return DigestMap.of(snapshot.getSealedRows().computeAdvertiserDigests(seal.dayStartMs()));
+                  return DigestMap.of(
+                      snapshot.getSealedRows().computeAdvertiserDigests(seal.dayStartMs()));
                 }))
-        .thenCompose(digests -> environment.loop().offload(WorkerPool.DISK, () -> files.writeDigests(seal, digests)));
+        .thenCompose(
+            digests ->
+                environment
+                    .loop()
+                    .offload(WorkerPool.DISK, () -> files.writeDigests(seal, digests)));
   }
 
   private CompletableFuture<DigestMap> fetchPeerDigests(Seal seal) {
-    CompletableFuture<DigestMap> digests = CompletableFuture.failedFuture(createUnavailableError(seal));
+    CompletableFuture<DigestMap> digests =
+        CompletableFuture.failedFuture(createUnavailableError(seal));
     for (String peer : environment.topology().getShardOfNode(environment.nodeName()).replicas()) {
       if (!peer.equals(environment.nodeName())) {
-        digests = digests.exceptionallyCompose(_ -> environment.rpc().call(peer, Lane.BACKLOG, SealProtocol.GET_DIGESTS, Message.of(seal), PEER_TIMEOUT_MS).thenApply(Message::body));
+        digests =
+            digests.exceptionallyCompose(
+                _ ->
+                    environment
+                        .rpc()
+                        .call(
+                            peer,
+                            Lane.BACKLOG,
+                            SealProtocol.GET_DIGESTS,
+                            Message.of(seal),
+                            PEER_TIMEOUT_MS)
+                        .thenApply(Message::body));
       }
     }
     return digests;
@@ -437,7 +478,11 @@ private static Optional<Seal> findSeal(StoreSnapshot snapshot, long dayStartMs) 
       return CompletableFuture.completedFuture(false);
     }
     Set<Seal> keptSeals = Set.copyOf(currentSeals);
-    return environment.loop().offload(WorkerPool.DISK, () -> {
+    return environment
+        .loop()
+        .offload(
+            WorkerPool.DISK,
+            () -> {
               files.deleteOtherFiles(keptSeals);
               return true;
             })

@@ -1,17 +1,20 @@
 package com.caravel.adrollup.serving.shard;
 
-import com.caravel.adrollup.serving.shard.SealProtocol.Seal;
 import com.caravel.adrollup.serving.placement.TableKey;
-import java.util.Set;
-import com.caravel.adrollup.transport.StateFile;
-import org.slf4j.Logger;
-import java.util.stream.Collectors;
+import com.caravel.adrollup.serving.shard.SealProtocol.Seal;
 import com.caravel.adrollup.transport.Disk;
-import java.util.Optional;
+import com.caravel.adrollup.transport.StateFile;
 import java.io.IOException;
-import org.slf4j.LoggerFactory;
 import java.time.LocalDate;
-/** Keeps each seal's digests by advertiser in a file that the seal's digest names. Methods block. */
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps each seal's digests by advertiser in a file that the seal's digest names. Methods block.
+ */
 record SealIndexFiles(Disk disk) {
   private static final Logger LOGGER = LoggerFactory.getLogger(SealIndexFiles.class);
   private static final String DIRECTORY = "serving/seals";
@@ -43,7 +46,8 @@ record SealIndexFiles(Disk disk) {
   }
 
   void deleteOtherFiles(Set<Seal> keptSeals) throws IOException {
-    Set<String> keptPaths = keptSeals.stream().map(seal -> getFile(seal).path()).collect(Collectors.toSet());
+    Set<String> keptPaths =
+        keptSeals.stream().map(seal -> getFile(seal).path()).collect(Collectors.toSet());
     for (String name : disk.list(DIRECTORY)) {
       if (!keptPaths.contains(DIRECTORY + "/" + name)) {
         disk.delete(DIRECTORY + "/" + name);
@@ -53,7 +57,11 @@ record SealIndexFiles(Disk disk) {
 
   private static StateFile<StoredIndex> getFile(Seal seal) {
     return new StateFile<>(
-        "%s/%s_%016x".formatted(DIRECTORY, LocalDate.ofEpochDay(seal.dayStartMs() / TableKey.DAY_MS), seal.digest().digest()),
+        "%s/%s_%016x"
+            .formatted(
+                DIRECTORY,
+                LocalDate.ofEpochDay(seal.dayStartMs() / TableKey.DAY_MS),
+                seal.digest().digest()),
         FORMAT_VERSION,
         StoredIndex.class);
   }

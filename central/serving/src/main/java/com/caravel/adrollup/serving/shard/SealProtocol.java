@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
 public final class SealProtocol {
   public static final Endpoint<ListRequest, SealList> LIST =
       new Endpoint<>("serving.list_seals", ListRequest.class, SealList.class, Access.CENTRAL);
-  /** Returns a seal's digests by advertiser. */
-static final Endpoint<Seal, DigestMap> GET_DIGESTS = new Endpoint<>("serving.get_digests", Seal.class, DigestMap.class, Access.CENTRAL);
 
-public static final Endpoint<Seal, SealSummary> SUMMARIZE =
+  /** Returns a seal's digests by advertiser. */
+  static final Endpoint<Seal, DigestMap> GET_DIGESTS =
+      new Endpoint<>("serving.get_digests", Seal.class, DigestMap.class, Access.CENTRAL);
+
+  public static final Endpoint<Seal, SealSummary> SUMMARIZE =
       new Endpoint<>("serving.summarize_seal", Seal.class, SealSummary.class, Access.CENTRAL);
 
   /**
@@ -55,8 +57,9 @@ public static final Endpoint<Seal, SealSummary> SUMMARIZE =
    *
    * @param seals those whose digests by advertiser it knows
    * @param pendingDays those that are not sealed, not indexed yet, or damaged
-   * @param archivedDays those with archived rows. One that is neither sealed nor pending is too old for tables.
- * @param grownDays the sealed ones with so many later rows that they may be sealed again
+   * @param archivedDays those with archived rows. One that is neither sealed nor pending is too old
+   *     for tables.
+   * @param grownDays the sealed ones with so many later rows that they may be sealed again
    */
   public record ReplicaDays(
       List<Seal> seals,

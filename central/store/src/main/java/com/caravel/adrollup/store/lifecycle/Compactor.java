@@ -44,13 +44,19 @@ final class Compactor {
   /** After a long job fails, as on a full disk, none starts for this many times its duration. */
   private static final int LONG_JOB_BACKOFF_FACTOR = 4;
 
-  /** A backfill that adds this share to a day is sealed once it ends. Pauses can thus cost nine seals in all. */
-private static final double MIN_BACKFILL_GROWTH = 1.0 / 8;
+  /**
+   * A backfill that adds this share to a day is sealed once it ends. Pauses can thus cost nine
+   * seals in all.
+   */
+  private static final double MIN_BACKFILL_GROWTH = 1.0 / 8;
 
-/** While a backfill continues, a day that it has doubled is sealed after this share of a stability period. */
-private static final double BACKFILL_PERIOD_COUNT = 0.3;
+  /**
+   * While a backfill continues, a day that it has doubled is sealed after this share of a stability
+   * period.
+   */
+  private static final double BACKFILL_PERIOD_COUNT = 0.3;
 
-private final StoreState state;
+  private final StoreState state;
   private final CompactionJobSelector selector;
   private final Set<Partition> busyPartitions = new HashSet<>();
   private final JobExecutor executor;
@@ -76,9 +82,9 @@ private final StoreState state;
   private long storeIdleTimeMs;
 
   /** The monotonic time from which all closed days are idle. */
-private long backfillIdleTimeMs;
+  private long backfillIdleTimeMs;
 
-private long longJobTimeMs = Long.MIN_VALUE;
+  private long longJobTimeMs = Long.MIN_VALUE;
   private int runningLongJobCount;
   private boolean timerScheduled;
   private boolean awaitingRetry;
@@ -229,9 +235,12 @@ private long longJobTimeMs = Long.MIN_VALUE;
     storeIdleTimeMs =
         state.getMonotonicMs() + state.getLimits().flushIntervalMs() / CHECKS_PER_INTERVAL;
     partitions.forEach(partition -> rollupTimesMs.put(partition, getRollupTimeMs()));
-if (partitions.stream().anyMatch(partition -> selector.getDayAge(partition.getDayStartMs(), 0).isClosed())) {
-backfillIdleTimeMs = state.getMonotonicMs() + DayActivity.IDLE_INTERVAL_COUNT * state.getLimits().flushIntervalMs();
-}
+    if (partitions.stream()
+        .anyMatch(partition -> selector.getDayAge(partition.getDayStartMs(), 0).isClosed())) {
+      backfillIdleTimeMs =
+          state.getMonotonicMs()
+              + DayActivity.IDLE_INTERVAL_COUNT * state.getLimits().flushIntervalMs();
+    }
     partitions.stream()
         .collect(
             Collectors.groupingBy(
@@ -388,7 +397,10 @@ backfillIdleTimeMs = state.getMonotonicMs() + DayActivity.IDLE_INTERVAL_COUNT * 
 
   private boolean isSealDue(long dayStartMs, DayAge age, boolean idle) {
     // An archived day is not sealed again, so waiting for more stability would gain nothing.
-    boolean isFinal = idle && age.isClosed() && (selector.isArchiveDue(dayStartMs) || isBackfillComplete(dayStartMs, age));
+    boolean isFinal =
+        idle
+            && age.isClosed()
+            && (selector.isArchiveDue(dayStartMs) || isBackfillComplete(dayStartMs, age));
     return reservesDays
         && state
             .getLimits()
@@ -397,29 +409,34 @@ backfillIdleTimeMs = state.getMonotonicMs() + DayActivity.IDLE_INTERVAL_COUNT * 
   }
 
   /**
- * Returns whether a closed day should be sealed before it is stable, because reports of its many unsealed rows are slow.
- * Senders reach a day at different times, so it is not enough that the day itself is idle.
- */
-private boolean isBackfillComplete(long dayStartMs, DayAge age) {
-double growth = computeGrowth(dayStartMs);
-return (growth >= MIN_BACKFILL_GROWTH && state.getMonotonicMs() >= backfillIdleTimeMs)
-|| (growth >= 1 && age.stablePeriodCount() >= BACKFILL_PERIOD_COUNT);
-}
+   * Returns whether a closed day should be sealed before it is stable, because reports of its many
+   * unsealed rows are slow. Senders reach a day at different times, so it is not enough that the
+   * day itself is idle.
+   */
+  private boolean isBackfillComplete(long dayStartMs, DayAge age) {
+    double growth = computeGrowth(dayStartMs);
+    return (growth >= MIN_BACKFILL_GROWTH && state.getMonotonicMs() >= backfillIdleTimeMs)
+        || (growth >= 1 && age.stablePeriodCount() >= BACKFILL_PERIOD_COUNT);
+  }
 
-/** Returns the ratio of the day's unsealed rows to its sealed ones. */
-private double computeGrowth(long dayStartMs) {
-List<Partition> day = selector.listSealable(dayStartMs);
-long sealedRowCount = Partition.countRows(day.stream().filter(Partition::isSealed).toList());
-return (double) (Partition.countRows(day) - sealedRowCount) / Math.max(1, sealedRowCount);
-}
+  /** Returns the ratio of the day's unsealed rows to its sealed ones. */
+  private double computeGrowth(long dayStartMs) {
+    List<Partition> day = selector.listSealable(dayStartMs);
+    long sealedRowCount = Partition.countRows(day.stream().filter(Partition::isSealed).toList());
+    return (double) (Partition.countRows(day) - sealedRowCount) / Math.max(1, sealedRowCount);
+  }
 
-/** Stops checking an idle day, or defers it if time alone will give it a job. */
+  /** Stops checking an idle day, or defers it if time alone will give it a job. */
   private void settleDay(long dayStartMs, List<Partition> day) {
     if (selector.selectMerge(day, true, DayAge.FINAL, this::isRollupDue).isPresent()
         || isSealDue(dayStartMs, DayAge.FINAL, true)
         || !listReserved(dayStartMs).isEmpty()) {
-      boolean awaitsBackfill = reservesDays && listReserved(dayStartMs).isEmpty() && selector.getDayAge(dayStartMs, 0).isClosed() && computeGrowth(dayStartMs) >= MIN_BACKFILL_GROWTH;
-getActivity(dayStartMs).deferJobs(awaitsBackfill);
+      boolean awaitsBackfill =
+          reservesDays
+              && listReserved(dayStartMs).isEmpty()
+              && selector.getDayAge(dayStartMs, 0).isClosed()
+              && computeGrowth(dayStartMs) >= MIN_BACKFILL_GROWTH;
+      getActivity(dayStartMs).deferJobs(awaitsBackfill);
     } else if (busyPartitions.stream()
         .noneMatch(partition -> partition.getDayStartMs() == dayStartMs)) {
       activityByDay.remove(dayStartMs);

@@ -70,9 +70,14 @@ final class DayActivity {
     return ((double) nowMs - growthTimeMs) / getPeriodMs();
   }
 
-  /** Skips the day for one period, or briefly, because its only jobs are those that need more stability. */
-void deferJobs(boolean isBrief) {
-checkTimeMs = state.getMonotonicMs() + (isBrief ? state.getLimits().flushIntervalMs() / 2 : getPeriodMs());
+  /**
+   * Skips the day for one period, or briefly, because its only jobs are those that need more
+   * stability.
+   */
+  void deferJobs(boolean isBrief) {
+    checkTimeMs =
+        state.getMonotonicMs()
+            + (isBrief ? state.getLimits().flushIntervalMs() / 2 : getPeriodMs());
   }
 
   /** Skips the day, in which no job is waiting, until it changes or time has passed. */
