@@ -100,16 +100,15 @@ final class FlatLineParserTest {
   }
 
   @Test
-  void findsEveryStopByteWithAndWithoutVectors() {
+  void findsEveryStopByteAtEveryOffset() {
     for (int value = 0; value < 256; value++) {
       boolean isStop = value < ' ' || value == '"' || value == '\\' || value > 0x7F;
       for (int offset = 1; offset < 70; offset++) {
-        byte[] bytes = new byte[71 + StringScanner.PADDING_BYTES];
+        byte[] bytes = new byte[71 + Long.BYTES];
         Arrays.fill(bytes, 1, 70, (byte) (offset % 2 == 0 ? ' ' : 0x7F));
         bytes[offset] = (byte) value;
         int expected = isStop ? offset : 70;
-        assertThat(StringScanner.findStopInWords(bytes, 1, 71)).isEqualTo(expected);
-        assertThat(StringScanner.Vectorized.findStop(bytes, 1, 71)).isEqualTo(expected);
+        assertThat(StringScanner.findStop(bytes, 1, 71)).isEqualTo(expected);
       }
     }
   }

@@ -1,0 +1,51 @@
+# Fewer hand-offs on a site node
+
+**Problem.** A request of 300 events cost its group 5 ms of CPU time, of which parsing was an eighth. It caused about 50 context switches, and one of 5,000 events about 70.
+
+## Changes
+
+- **An idle event loop runs on the thread that would wake it** (`LoopQueue`): a network thread with a message, a disk thread after an fsync, a parser with a batch.
+  After 1 ms that thread hands the rest to the loop's own. Ready tasks are in a queue instead of the timers' heap, on all nodes.
+  Central nodes keep their own thread, because their longer tasks would stall connections; that was not measured.
+- **No request has a thread of its own.** The connection's thread copies a body straight into the blocks that the parser reads, and completes the response.
+  Before, a virtual thread copied it a second time, and woke for every read.
+
+## Measurements
+
+Three site nodes without a mirror, plain HTTP/1.1, Poisson arrivals. The three versions ran at the same time on four shared cores, with C2 for the per-event code only, as in a local
+cluster. CPU time is from the kernel's accounting, without the JIT compilers. These are single runs of 10 s, and the last two rows also have [the flat parser](flat-line-parser.md).
+
+| | 300 events at 29,000/s: µs per event | Switches per request | p50 / p99, ms | 5,000 events at 100,000/s: µs | Switches | p50 / p99, ms |
+|---|---|---|---|---|---|---|
+| Before | 21.6 | 51 | 6.4 / 22 | 3.71 | 72 | 17 / 99 |
+| The loop on its callers | 21.2 | 42 | 5.8 / 26 | 3.48 | 64 | 15 / 235 |
+| And no request threads | 19.3 | 30 | 5.2 / 30 | 3.06 | 36 | 13 / 102 |
+
+The same versions in turn, with C2 for all code, took 18.8, 19.7 and 16.8 µs, and 3.47, 3.65 and 2.53. Their p99 was 37, 34 and 24 ms, and 143, 164 and 83.
+So the loop's change gains nothing measurable in CPU time by itself, and the p99 of such short runs shows mostly the machine's other load.
+
+## Wrong guess
+
+Wake-ups were taken for the cost, at 18 µs each. Halving them saved a tenth. The time is in the code that follows a wake-up, which runs 30 times a second on
+cores whose caches other work has emptied: the parser itself takes 1.5 times as long in a node as in a loop. The profile is flat.
+
+| Share, for requests of 300 events | |
+|---|---|
+| Four messages between nodes, with TLS, JSON and the loop tasks that they start | 40% |
+| Three writes and fsyncs, with their loop tasks | 24% |
+| HTTP | 17% |
+| Parsing, encoding and the append | 17% |
+
+## Tried and left out
+
+| Option | Outcome |
+|---|---|
+| One peer gets each batch at once, and the other gets 100 ms of them together, or earlier if the first is slow (`options/deferred-third-copy.patch`) | The profile promises a fifth. Two runs beside the kept design gave 27.7 against 28.8 µs, and 27.6 against 27.2. The machine was so overloaded that most batches probably exceeded the 10 ms after which both peers get them, so a quiet machine may show the gain. A paused peer would delay an acknowledgement by up to that time, where today it delays none. Three tests of the log, which expect three copies at once, fail with the patch. |
+| Combining requests above 64 KiB | Not built. At 29,000 events/s a node gets 32 such requests a second, so a wait of 5 ms would find a second one for one request in seven. |
+
+## What stands in the way
+
+The targets are 7 µs and 1.3 µs. A request of 300 events needs two messages, two responses and three fsyncs, which alone take 12 µs an event here. Only
+sharing them between requests, at the price of latency, or the deferred copy, can remove that.
+
+A token with the backfill scope adds two fsyncs of the audit log to each request. The full-size runs sent all events with one, which explains their sites' `ForkJoinPool` threads.
