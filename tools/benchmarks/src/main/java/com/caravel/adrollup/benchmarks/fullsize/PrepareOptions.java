@@ -165,8 +165,13 @@ final class PrepareOptions {
     }
     bundle.runReleaseCommand(arguments);
     for (Bundle.Token token : Bundle.Token.values()) {
-      // A live event can be 48 hours late, and so needs the backfill scope after any delay.
-      String scope = token == Bundle.Token.ADMIN ? "admin" : "ingest,backfill";
+      // Every request with the backfill scope is audited, which a live sender's are not.
+      String scope =
+          switch (token) {
+            case ADMIN -> "admin";
+            case BULK -> "ingest,backfill";
+            case LIVE -> "ingest";
+          };
       Files.writeString(
           bundle.getTokenFile(token),
           bundle.runReleaseCommand(
