@@ -20,6 +20,7 @@ export interface Answer {
 
 export interface Report extends Answer {
   rows: Row[];
+  subtotals?: Row[];
   totals?: Row;
   comparison?: {
     from: string;

@@ -2,6 +2,7 @@ import { createContext, type ReactNode, useContext, useEffect, useState } from "
 import { Button, Menu, MenuItem, MenuTrigger, Popover } from "react-aria-components";
 import { runReportJob } from "../api/jobs";
 import { fetchContent } from "../api/requests";
+import type { SortKey } from "../components/DataTable";
 import { saveFile } from "../download";
 import { type ReportView, useReportView } from "./context";
 import { createReportRequest, getRangeStatus } from "./queries";
@@ -109,7 +110,13 @@ export function EventExportButton({ selection }: { selection: object }): ReactNo
   return <Button onPress={exportEvents}>Export as Parquet</Button>;
 }
 
-export function ExportMenu({ fields }: { fields: object }): ReactNode {
+export function ExportMenu({
+  fields,
+  nameOrder,
+}: {
+  fields: object;
+  nameOrder: SortKey | undefined;
+}): ReactNode {
   const view = useReportView();
   const startExport = useContext(ExportContext);
   const exportRows = (format: string): void => {
@@ -118,10 +125,13 @@ export function ExportMenu({ fields }: { fields: object }): ReactNode {
       names: view.isCatalogLoaded,
       integers_as_strings: false,
     });
+    const parameters = new URLSearchParams({ format, null_missing_dates: "true" });
+    if (nameOrder && view.isCatalogLoaded)
+      parameters.set("order_by_name", nameOrder.id + (nameOrder.isDescending ? ":desc" : ""));
     startExport({
       fetchFile: (signal, showProgress) =>
         runReportJob(body, signal, showProgress, (path) =>
-          fetchContent(`${path}/download?format=${format}`, { signal }),
+          fetchContent(`${path}/download?${parameters}`, { signal }),
         ),
       format,
       baseName: createBaseName(view),

@@ -13,6 +13,7 @@ import { ExportMenu } from "./ExportControl";
 import { GROUP_KEYS, getFieldLabel, METRICS, removeConflictingKeys } from "./fields";
 import { formatChange, formatValue } from "./format";
 import { type GroupLayout, PAGE_SIZES, selectPage } from "./groups";
+import { PivotTable } from "./PivotTable";
 import { createReportRequest, MAX_PAGE_ROW_COUNT, type ReportQuery } from "./queries";
 import { ReportStatus } from "./ReportStatus";
 
@@ -156,20 +157,37 @@ export function GroupTable({ layout, query, onReplace }: Properties): ReactNode 
           selected={state.metrics}
           onChange={(metrics) => metrics.length > 0 && updateState({ metrics })}
         />
+        {layout.keys.length > 1 && (
+          <label className="checkbox">
+            <input
+              type="checkbox"
+              checked={state.pivot !== ""}
+              onChange={(event) => updateState({ pivot: event.target.checked ? "true" : "" })}
+            />
+            Pivot
+          </label>
+        )}
         <button type="button" onClick={() => onReplace({ view: "events" })}>
           Raw events
         </button>
-        <ExportMenu fields={layout.fields} />
+        <ExportMenu
+          fields={layout.fields}
+          nameOrder={layout.sortsByName ? layout.sortKey : undefined}
+        />
       </div>
-      <DataTable
-        label="Report"
-        rows={page?.rows}
-        sortKey={layout.sortKey}
-        columns={[...layout.keys, ...state.metrics].map((field) =>
-          createColumn(view, field, onReplace),
-        )}
-        onSort={({ id, isDescending }) => updateState({ sort: isDescending ? `-${id}` : id })}
-      />
+      {layout.pivot ? (
+        report && page && <PivotTable layout={layout.pivot} report={report} rows={page.rows} />
+      ) : (
+        <DataTable
+          label="Report"
+          rows={page?.rows}
+          sortKey={layout.sortKey}
+          columns={[...layout.keys, ...state.metrics].map((field) =>
+            createColumn(view, field, onReplace),
+          )}
+          onSort={({ id, isDescending }) => updateState({ sort: isDescending ? `-${id}` : id })}
+        />
+      )}
       <ReportStatus query={query} />
       {isUnsortable && (
         <p className="notice warning" role="alert">

@@ -12,7 +12,7 @@ import { Totals } from "./Totals";
 
 interface OverviewQueries {
   series: ReportQuery;
-  /** Runs only with cyclic filters. Reports cannot filter by those keys, but can group by them. */
+  /** Runs only with cyclic filters, by whose keys it groups. */
   cyclicTotals: ReportQuery;
   metrics: string[];
 }
@@ -25,7 +25,7 @@ export function useOverviewQueries(view: ReportView): OverviewQueries {
   const cyclicKeys = listCyclicFilters(view).map(([key]) => key);
   return {
     series: useReportQuery(view, {
-      group_by: [selectChartGrain(view.range), ...cyclicKeys],
+      group_by: [selectChartGrain(view.range, view.state.by_minute !== ""), ...cyclicKeys],
       metrics,
       totals: cyclicKeys.length === 0,
     }),
@@ -35,6 +35,10 @@ export function useOverviewQueries(view: ReportView): OverviewQueries {
     ),
     metrics,
   };
+}
+
+export function selectChartMetric({ state }: ReportView, metrics: string[]): string {
+  return metrics.includes(state.chart) ? state.chart : (metrics[0] ?? "");
 }
 
 function describeComparison(comparison: NonNullable<Report["comparison"]>, zone: Zone): string {
@@ -63,7 +67,7 @@ export function Overview({
     listCyclicFilters(view).every(([key, value]) => String(row[key]) === value);
   const report = series.request.data;
   const needsFocus = useRef(false);
-  const chartMetric = metrics.includes(view.state.chart) ? view.state.chart : (metrics[0] ?? "");
+  const chartMetric = selectChartMetric(view, metrics);
   return (
     <section className="panel" aria-label="Overview">
       <Totals
@@ -87,7 +91,7 @@ export function Overview({
         {report && (
           <TimeChart
             report={{ ...report, rows: report.rows.filter(isSelected) }}
-            grain={selectChartGrain(view.range)}
+            grain={selectChartGrain(view.range, view.state.by_minute !== "")}
             metric={chartMetric}
             needsFocus={needsFocus}
           />

@@ -4,7 +4,7 @@ import { useApi } from "../api/requests";
 import { OptionSelect, SEARCH_SELECT_PROPERTIES } from "../components/selects";
 import { useReportView } from "./context";
 import { DateRangeForm } from "./DateRangeForm";
-import { DEFAULT_PRESET, PRESETS } from "./ranges";
+import { allowsMinutes, DEFAULT_PRESET, PRESETS } from "./ranges";
 
 export function ZoneSelect({
   zoneName,
@@ -35,7 +35,7 @@ export function ZoneSelect({
 }
 
 export function RangeControls(): ReactNode {
-  const { state, updateState } = useReportView();
+  const { state, range, updateState } = useReportView();
   const selected = state.range || DEFAULT_PRESET;
   const options = [...PRESETS].map(([name, { label }]): [string, string] => [name, label]);
   return (
@@ -44,7 +44,7 @@ export function RangeControls(): ReactNode {
         label="Period"
         options={PRESETS.has(selected) ? options : [...options, [selected, "Custom"]]}
         value={selected}
-        onChange={(range) => updateState({ range })}
+        onChange={(name) => updateState({ range: name })}
       />
       <DateRangeForm />
       <label className="checkbox">
@@ -57,6 +57,16 @@ export function RangeControls(): ReactNode {
         />
         Compare with previous period
       </label>
+      {allowsMinutes(range) && (
+        <label className="checkbox">
+          <input
+            type="checkbox"
+            checked={state.by_minute !== ""}
+            onChange={(event) => updateState({ by_minute: event.target.checked ? "true" : "" })}
+          />
+          By minute
+        </label>
+      )}
     </>
   );
 }

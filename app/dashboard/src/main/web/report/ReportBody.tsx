@@ -5,7 +5,7 @@ import { EventTable, useEventPage } from "./EventTable";
 import { FilterBar } from "./FilterBar";
 import { GroupTable } from "./GroupTable";
 import { createGroupLayout } from "./groups";
-import { Overview, useOverviewQueries } from "./Overview";
+import { Overview, selectChartMetric, useOverviewQueries } from "./Overview";
 import { useReportQuery } from "./queries";
 import type { ReportState } from "./state";
 
@@ -14,11 +14,14 @@ export function ReportBody(): ReactNode {
   const view = useReportView();
   const showsEvents = view.state.view === "events";
   const overview = useOverviewQueries(view);
-  const layout = createGroupLayout(view);
+  const layout = createGroupLayout(view, selectChartMetric(view, overview.metrics));
   const hasTotals = view.state.metrics.every((metric) => overview.metrics.includes(metric));
+  const totalsFields = layout.pivot
+    ? { metrics: overview.metrics, totals: true }
+    : { totals: hasTotals };
   const groups = useReportQuery(
     view,
-    showsEvents ? null : { ...layout.pageFields, totals: hasTotals },
+    showsEvents ? null : { ...layout.pageFields, ...totalsFields },
   );
   const events = useEventPage(view, showsEvents);
   const panel = useRef<HTMLElement>(null);

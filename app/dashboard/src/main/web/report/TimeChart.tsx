@@ -33,7 +33,7 @@ registerModules([
   SVGRenderer,
 ]);
 
-const AXIS_FORMATS = { hour: "d LLL HH:mm", day: "d LLL", month: "LLL yyyy" };
+const AXIS_FORMATS = { minute: "HH:mm", hour: "d LLL HH:mm", day: "d LLL", month: "LLL yyyy" };
 const ARROW_STEPS: Record<string, number> = { ArrowLeft: -1, ArrowRight: 1 };
 const DARK_SCHEME = matchMedia("(prefers-color-scheme: dark)");
 
@@ -68,7 +68,8 @@ function fillBuckets({ range }: ReportView, report: Report, grain: ChartGrain): 
       row,
     })),
   ];
-  const getKey = ({ start }: Bucket) => (grain === "hour" ? +start : start.toISODate());
+  const getKey = ({ start }: Bucket) =>
+    grain === "minute" || grain === "hour" ? +start : start.toISODate();
   return [...new Map(buckets.map((bucket) => [getKey(bucket), bucket])).values()].sort(
     (left, right) => +left.start - +right.start,
   );
@@ -130,7 +131,7 @@ function createChartOptions(
     xAxis: {
       type: "category",
       data: buckets.map(({ start }) => start.toFormat(AXIS_FORMATS[grain])),
-      axisTick: { interval: 0 },
+      axisTick: { interval: grain === "minute" ? "auto" : 0 },
       axisLabel: { color },
     },
     yAxis: {

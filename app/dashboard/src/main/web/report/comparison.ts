@@ -11,7 +11,7 @@ import {
   type TimeRange,
 } from "./ranges";
 
-const GRAINS_WITHIN_MONTH = ["hour", "day", "week"] as const;
+const GRAINS_WITHIN_MONTH = ["minute", "quarter_hour", "hour", "day", "week"] as const;
 
 /** Returns the start of the range that `previous_period` compares range with. */
 export function findPreviousStart(range: TimeRange): DateTime {

@@ -6,6 +6,7 @@ import { narrowRange, serializeRange } from "./ranges";
 import type { ReportState } from "./state";
 
 const DRILL_DIMENSIONS = ["campaign", "creative"];
+const FINEST_GRAINS = ["minute", "quarter_hour", "hour"];
 
 /** Selects the events of row, grouped by the next of campaign, creative, hour and raw events. */
 export function drillIntoRow({ state, range }: ReportView, row: Fields): Partial<ReportState> {
@@ -33,8 +34,12 @@ export function drillIntoRow({ state, range }: ReportView, row: Fields): Partial
     hour_of_day: String(row.hour_of_day ?? ""),
     day_of_week: String(row.day_of_week ?? ""),
   };
-  // Reports cannot filter by a cyclic key, but raw events can.
-  if (cyclicKeys.hour_of_day || cyclicKeys.day_of_week || (!nextDimension && grain === "hour")) {
+  // A cell of a cyclic key opens its raw events.
+  if (
+    cyclicKeys.hour_of_day ||
+    cyclicKeys.day_of_week ||
+    (!nextDimension && FINEST_GRAINS.includes(grain ?? ""))
+  ) {
     return { ...changes, ...cyclicKeys, view: "events" };
   }
   return { ...changes, groupBy: [nextDimension ?? "hour"] };

@@ -1,4 +1,13 @@
-export const TIME_GRAINS = ["hour", "day", "week", "month", "quarter"] as const;
+export const TIME_GRAINS = [
+  "minute",
+  "quarter_hour",
+  "hour",
+  "day",
+  "week",
+  "month",
+  "quarter",
+  "year",
+] as const;
 export type TimeGrain = (typeof TIME_GRAINS)[number];
 
 export const CYCLIC_KEYS = ["hour_of_day", "day_of_week"] as const;

@@ -5,11 +5,14 @@ import type { ReportView } from "./context";
 import { METRICS } from "./fields";
 
 const TIME_FORMATS: Record<string, string> = {
+  minute: "ccc d LLL yyyy, HH:mm ZZ",
+  quarter_hour: "ccc d LLL yyyy, HH:mm ZZ",
   hour: "ccc d LLL yyyy, HH:mm ZZ",
   day: "ccc d LLL yyyy",
   week: "'Week of' d LLL yyyy",
   month: "LLLL yyyy",
   quarter: "'Q'q yyyy",
+  year: "yyyy",
 };
 
 const numberFormats = new Map<string, Intl.NumberFormat>();

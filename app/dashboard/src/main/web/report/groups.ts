@@ -4,6 +4,7 @@ import { getNamesById, hasCurrencyChange, hasMixedCurrencies } from "./catalog";
 import type { ReportView } from "./context";
 import { DIMENSIONS, ID_DIMENSIONS, isMonetary } from "./fields";
 import { formatValue } from "./format";
+import { createPivotFields, listPivotRows, type PivotLayout } from "./PivotTable";
 import { MAX_PAGE_ROW_COUNT } from "./queries";
 
 export const PAGE_SIZES = [25, 100, 1000];
@@ -21,6 +22,8 @@ export interface GroupLayout {
   /** The request fields for all rows. */
   fields: object;
   pageFields: object;
+  /** Set if the table is a pivot table. */
+  pivot?: PivotLayout;
 }
 
 /** Adds `advertiser` or `currency` where a row would merge advertisers' ids or currencies. */
@@ -44,7 +47,8 @@ function getSortKey({ state: { sort, metrics } }: ReportView, keys: string[]): S
     : { id: metrics[0] ?? "impressions", isDescending: true };
 }
 
-export function createGroupLayout(view: ReportView): GroupLayout {
+/** pivotMetric must be one that all rows can add up. */
+export function createGroupLayout(view: ReportView, pivotMetric: string): GroupLayout {
   const { state, entries } = view;
   const keys = listKeys(view);
   const sortKey = getSortKey(view, keys);
@@ -59,6 +63,12 @@ export function createGroupLayout(view: ReportView): GroupLayout {
     order_by: [{ field: sortKey.id, direction: sortKey.isDescending ? "desc" : "asc" }],
     week_start: state.week_start || null,
   };
+  const columnKey = keys.at(-1);
+  if (state.pivot && columnKey && keys.length > 1) {
+    const pivot = { rowKeys: keys.slice(0, -1), columnKey, metric: pivotMetric };
+    const pageFields = { ...fields, ...createPivotFields(pivot) };
+    return { keys, sortKey, sortsByName: false, offset, limit, fields, pageFields, pivot };
+  }
   const pageFields = sortsByName
     ? { ...fields, limit: MAX_PAGE_ROW_COUNT }
     : { ...fields, offset, limit };
@@ -68,9 +78,16 @@ export function createGroupLayout(view: ReportView): GroupLayout {
 /** Returns the page's rows, and the number of all rows if it is known. */
 export function selectPage(
   view: ReportView,
-  { sortKey, sortsByName, offset, limit }: GroupLayout,
-  { rows, truncated }: Report,
+  { sortKey, sortsByName, offset, limit, pivot }: GroupLayout,
+  report: Report,
 ): { rows: Row[]; hasNext: boolean; rowCount?: number } {
+  const { rows, truncated } = report;
+  const slicePage = (allRows: Row[]) => ({
+    rows: allRows.slice(offset, offset + limit),
+    hasNext: offset + limit < allRows.length,
+    rowCount: allRows.length,
+  });
+  if (pivot) return slicePage(truncated ? [] : listPivotRows(pivot, report));
   if (!sortsByName)
     return { rows, hasNext: truncated, rowCount: truncated ? undefined : offset + rows.length };
   const sorted = rows
@@ -79,9 +96,5 @@ export function selectPage(
       (left, right) =>
         NAME_COLLATOR.compare(left.name, right.name) * (sortKey.isDescending ? -1 : 1),
     );
-  return {
-    rows: sorted.slice(offset, offset + limit).map(({ row }) => row),
-    hasNext: offset + limit < rows.length,
-    rowCount: rows.length,
-  };
+  return slicePage(sorted.map(({ row }) => row));
 }

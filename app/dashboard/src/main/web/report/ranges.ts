@@ -42,6 +42,8 @@ function findHourBound(time: DateTime, stepMinutes: 1 | -1): DateTime {
 
 /** Returns the start of the bucket after the one that starts at start. */
 export function getNextBucket(start: DateTime, grain: TimeGrain): DateTime {
+  if (grain === "minute" || grain === "quarter_hour")
+    return start.plus({ minutes: grain === "minute" ? 1 : 15 });
   return grain === "hour"
     ? findHourBound(start.plus({ minutes: 1 }), 1)
     : getDayStart(start.plus({ [grain]: 1 }));
@@ -88,9 +90,15 @@ export function describeRange(range: TimeRange): string {
   return [...new Set(labels)].join(" – ");
 }
 
-export type ChartGrain = "hour" | "day" | "month";
+export type ChartGrain = "minute" | "hour" | "day" | "month";
 
-export function selectChartGrain({ from, to }: TimeRange): ChartGrain {
+/** The longest day has 25 hours. */
+export function allowsMinutes({ from, to }: TimeRange): boolean {
+  return to.diff(from).as("hours") <= 25;
+}
+
+export function selectChartGrain({ from, to }: TimeRange, prefersMinutes: boolean): ChartGrain {
+  if (prefersMinutes && allowsMinutes({ from, to })) return "minute";
   const dayCount = to.diff(from).as("days");
   if (dayCount <= 3) return "hour";
   return dayCount <= 120 ? "day" : "month";
@@ -98,8 +106,13 @@ export function selectChartGrain({ from, to }: TimeRange): ChartGrain {
 
 export function listBuckets({ from, to }: TimeRange, grain: ChartGrain): DateTime[] {
   const buckets = [];
+  const minute = from.startOf("minute");
   const first =
-    grain === "hour" ? findHourBound(from.startOf("minute"), -1) : getDayStart(from.startOf(grain));
+    grain === "minute"
+      ? minute
+      : grain === "hour"
+        ? findHourBound(minute, -1)
+        : getDayStart(from.startOf(grain));
   for (let start = first; start < to; start = getNextBucket(start, grain)) buckets.push(start);
   return buckets;
 }

@@ -4,6 +4,7 @@ export const OPERATOR_LABELS: Record<string, string> = {
   in: "is",
   not_in: "is not",
   starts_with: "starts with",
+  ends_with: "ends with",
   contains: "contains",
 };
 
@@ -26,6 +27,10 @@ export interface ReportState {
   zone: string;
   compare: string;
   chart: string;
+  /** Not empty to chart a short range by minutes. */
+  by_minute: string;
+  /** Not empty to show the last key across. */
+  pivot: string;
   /** A field, preceded by a minus sign for descending order. */
   sort: string;
   /** `events` shows raw events in place of groups. */
@@ -48,6 +53,8 @@ const TEXT_FIELDS = [
   "zone",
   "compare",
   "chart",
+  "by_minute",
+  "pivot",
   "sort",
   "view",
   "hour_of_day",

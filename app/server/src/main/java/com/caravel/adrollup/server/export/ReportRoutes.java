@@ -5,6 +5,7 @@ import com.caravel.adrollup.export.report.AsyncReportService;
 import com.caravel.adrollup.export.report.ReportDescriptor;
 import com.caravel.adrollup.export.report.ReportStatus;
 import com.caravel.adrollup.export.report.ResultSummary;
+import com.caravel.adrollup.export.spill.ExternalSorter;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.query.FieldNames;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -25,10 +26,12 @@ import com.caravel.adrollup.server.query.ReportRequests;
 import com.caravel.adrollup.server.query.ResponseMemory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +119,12 @@ final class ReportRoutes {
   }
 
   private void sendFile(Exchange exchange) throws IOException, InterruptedException {
-    exchange.checkQueryParameters("format", "run_id", ReportRequests.ALLOW_PARTIAL);
+    exchange.checkQueryParameters(
+        "format",
+        "run_id",
+        ReportRequests.ALLOW_PARTIAL,
+        NameOrder.PARAMETER,
+        MissingDates.PARAMETER);
     ExportFormat format = selectFormat(exchange);
     String runId = exchange.getQueryParameter("run_id");
     ReportStatus status = findReport(exchange, runId);
@@ -125,6 +133,15 @@ final class ReportRoutes {
     try (CatalogNames names = openNames(exchange, status)) {
       ReportMetadata metadata =
           createMetadata(status, names, ReportRequests.allowsPartial(exchange));
+      NameOrder order = NameOrder.parseOrder(exchange, metadata.query(), rowCount);
+      RequestValue nullsMissingDates = QueryRoutes.readParameter(exchange, MissingDates.PARAMETER);
+      UnaryOperator<ReportRow> rowMapper =
+          nullsMissingDates.isPresent()
+                  && nullsMissingDates.asChoice(Map.of("true", true, "false", false))
+              ? MissingDates.createRemover(metadata.query())
+              : row -> row;
+      long blockCount =
+          order == null ? 1 : Math.ceilDiv(rowCount, ExternalSorter.OUTPUT_BLOCK_ROWS) + 1;
       ReportHeaders.createHeaders(metadata).forEach(exchange::setHeader);
       exchange.setHeader("Adrollup-Row-Count", Long.toString(rowCount));
       exchange.setHeader(
@@ -134,12 +151,30 @@ final class ReportRoutes {
       boolean isBinary = format == ExportFormat.PARQUET || format == ExportFormat.XLSX;
       responseMemory.sendResponse(
           exchange,
-          AsyncReportService.estimateReadBytes(status)
+          AsyncReportService.estimateReadBytes(status) * blockCount
+              + (order == null ? 0 : rowCount * NameOrder.BYTES_PER_ROW)
               + (isBinary ? ExportFormat.BUFFER_HEAP_BYTES : TEXT_DOWNLOAD_BYTES),
           format.getContentType(),
-          output ->
-              writeRows(
-                  exchange, status, 0, rowCount, names, format.createWriter(metadata, output)));
+          output -> {
+            RowWriter writer = format.createWriter(metadata, output);
+            List<ReportRow> unsortedRows = new ArrayList<>();
+            for (long rowIndex = 0; rowIndex < rowCount; ) {
+              List<ReportRow> rows =
+                  exchange.awaitResult(service.readRows(status, rowIndex)).stream()
+                      .map(rowMapper)
+                      .toList();
+              if (order == null) {
+                names.writeRows(rows, writer);
+              } else {
+                unsortedRows.addAll(rows);
+              }
+              rowIndex += rows.size();
+            }
+            if (order != null) {
+              names.writeRows(order.sortRows(unsortedRows, names), writer);
+            }
+            writer.finishOutput();
+          });
     }
   }
 

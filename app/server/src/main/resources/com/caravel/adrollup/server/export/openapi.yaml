@@ -181,6 +181,14 @@ paths:
         - {name: format, in: query, schema: {enum: [csv, ndjson, parquet, xlsx]}}
         - {$ref: "#/components/parameters/AllowPartial"}
         - {name: run_id, in: query, schema: {type: string}}
+        - name: order_by_name
+          in: query
+          description: A key such as campaign or campaign:desc, by whose catalog names the rows are ordered.
+          schema: {type: string}
+        - name: null_missing_dates
+          in: query
+          description: Leaves the previous values empty in a time bucket with a date that the compared month lacks.
+          schema: {type: boolean}
       responses:
         "200":
           description: The file. The Adrollup-* headers carry its completeness.

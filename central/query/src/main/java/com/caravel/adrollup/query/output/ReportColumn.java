@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,7 @@ public record ReportColumn(String name, Type type, boolean isOptional, ValueRead
       Stream.concat(
               Stream.of(createKeyColumn(key, keyIndex)),
               metadata.names().findColumn(query, keyIndex).stream())
-          .map(column -> hasSummaryRows ? column.restrictToKey(key) : column)
+          .map(column -> hasSummaryRows ? column.restrictToRows(row -> row.hasKey(key)) : column)
           .forEach(columns::add);
     }
     if (hasSummaryRows) {
@@ -76,7 +77,8 @@ public record ReportColumn(String name, Type type, boolean isOptional, ValueRead
       for (Metric metric : query.metrics()) {
         columns.add(
             createMetricColumn(
-                "previous_", metric, row -> Objects.requireNonNull(row.getPreviousSums())));
+                    "previous_", metric, row -> Objects.requireNonNull(row.getPreviousSums()))
+                .restrictToRows(row -> row.getPreviousSums() != null));
       }
     }
     if (metadata.marksRowsPartial()) {
@@ -89,10 +91,10 @@ public record ReportColumn(String name, Type type, boolean isOptional, ValueRead
     return columns;
   }
 
-  /** Returns this column with null in the rows that lack key. */
-  private ReportColumn restrictToKey(GroupKey key) {
+  /** Returns this column with null in the rows that hasValue refuses. */
+  private ReportColumn restrictToRows(Predicate<ReportRow> hasValue) {
     return new ReportColumn(
-        name, type, true, row -> row.hasKey(key) ? reader.readValue(row) : null);
+        name, type, true, row -> hasValue.test(row) ? reader.readValue(row) : null);
   }
 
   private static ReportColumn createKeyColumn(GroupKey key, int keyIndex) {
