@@ -126,3 +126,8 @@ of the totals failed. The other run's totals were exact.
 
 Questions, before 66 machines are used again: are the tables built on disks like those, how long does that take beside ingest and reports, and what does a report then
 cost? Twelve central machines with a quarter of the events give each shard the same rows as at full size.
+
+## Third run
+
+Questions: with serving tables for sealed and open days, does any report to a healthy node still fail? How many of 500 reports/s and of 1,500 dashboards/s are answered, and what
+do they cost? Do the cheaper ingest path and mirrors carry 5M events/s?
