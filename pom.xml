@@ -46,7 +46,7 @@
     <test.compiler.options>-XX:TieredStopAtLevel=1</test.compiler.options>
     <!-- For modules that scan columns: the vector kernels are used only with the optimizing compiler, which these options apply to them early. -->
     <test.vector.options>-XX:CompileCommand=quiet -XX:CompileCommand=CompileThresholdScaling,com.caravel.adrollup.store.column.Vector*::*,0.02</test.vector.options>
-    <argLine>--add-modules jdk.incubator.vector --enable-native-access=ALL-UNNAMED -Xms64m -Xmx3g -XX:+UseSerialGC ${test.compiler.options}</argLine>
+    <argLine>--add-modules jdk.incubator.vector --add-opens java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false --enable-native-access=ALL-UNNAMED -Xms64m -Xmx3g -XX:+UseSerialGC ${test.compiler.options}</argLine>
     <!-- The package whose tests run; bin/test starts one Maven process for each module. -->
     <test.package>**</test.package>
     <distribution.directory>${project.basedir.name}</distribution.directory>

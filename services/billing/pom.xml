@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>com.caravel.adrollup</groupId>
+      <artifactId>adrollup-control</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.caravel.adrollup</groupId>
       <artifactId>adrollup-reconcile</artifactId>
       <version>${project.version}</version>
     </dependency>

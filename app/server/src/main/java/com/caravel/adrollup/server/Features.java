@@ -10,7 +10,6 @@ import com.caravel.adrollup.server.auth.AuthSettings;
 import com.caravel.adrollup.server.backup.ArchiveFeature;
 import com.caravel.adrollup.server.backup.BackupFeature;
 import com.caravel.adrollup.server.billing.BillingFeature;
-import com.caravel.adrollup.server.billing.StatementFeature;
 import com.caravel.adrollup.server.dashboard.DashboardFeature;
 import com.caravel.adrollup.server.events.EventsFeature;
 import com.caravel.adrollup.server.export.ExportFeature;
@@ -48,12 +47,11 @@ public final class Features {
           new TimeZoneFeature(),
           new QueryFeature(),
           new ServingFeature(),
-          new BillingFeature(),
           new BackupFeature(),
           new ArchiveFeature(),
           new ExportFeature(),
-          new SqlFeature(),
-          new StatementFeature());
+new SqlFeature(),
+          new BillingFeature());
 
   private Features() {}
 

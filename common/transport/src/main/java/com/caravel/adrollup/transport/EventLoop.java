@@ -46,6 +46,11 @@ public interface EventLoop extends Executor {
         });
   }
 
+  /** Returns the threads on which the node's blocking code runs. */
+  default Threads getThreads() {
+    return Threads.SYSTEM;
+  }
+
   /** Returns the number of tasks that pool runs at the same time. */
   int getParallelism(WorkerPool pool);
 

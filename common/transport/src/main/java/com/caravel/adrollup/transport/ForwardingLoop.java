@@ -37,4 +37,9 @@ public abstract class ForwardingLoop implements EventLoop {
   public void halt(Throwable cause) {
     delegate.halt(cause);
   }
+
+  @Override
+  public Threads getThreads() {
+    return delegate.getThreads();
+  }
 }

@@ -37,4 +37,8 @@ public record NodeEnvironment(
   public Settings settings() {
     return topology().settings();
   }
+
+  public Threads threads() {
+    return loop.getThreads();
+  }
 }

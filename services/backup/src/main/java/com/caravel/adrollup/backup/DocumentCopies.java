@@ -49,11 +49,17 @@ public final class DocumentCopies {
   public static void uploadDocuments(
       NodeEnvironment environment, DocumentStore documents, String change)
       throws InterruptedException {
-    ClusterStorage storage = new ClusterStorage(environment.topology());
+    uploadDocuments(environment, new ClusterStorage(environment.topology()), documents, change);
+  }
+
+  /** Works like {@link #uploadDocuments(NodeEnvironment, DocumentStore, String)}, with storage. */
+  public static void uploadDocuments(
+      NodeEnvironment environment, ClusterStorage storage, DocumentStore documents, String change)
+      throws InterruptedException {
     if (!storage.hasBackupUrl() || LineageSettings.isDrill(storage.topology().settings())) {
       return;
     }
-    try (TransferPool pool = TransferPool.createForNode(() -> {})) {
+    try (TransferPool pool = TransferPool.createForNode(environment.threads(), () -> {})) {
       MountCheck.claimLocation(storage, documents, environment.random().nextLong());
       uploadMissing(storage.withoutArchive(), documents, pool, environment.random().nextLong());
     } catch (IOException e) {

@@ -125,7 +125,7 @@ public final class DocumentRecovery implements AutoCloseable {
     StoredDocuments stored = new StoredDocuments(repository);
     stored.addNewestBackups(storage.topology());
     stored.addCopies(storage.getLineage());
-    try (TransferPool pool = TransferPool.createForNode(() -> {})) {
+    try (TransferPool pool = TransferPool.createForNode(environment.threads(), () -> {})) {
       pool.transferFiles(
           stored.listNewest(),
           _ -> 0,

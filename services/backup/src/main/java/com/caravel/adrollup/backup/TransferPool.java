@@ -2,8 +2,9 @@ package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.store.archive.PartScheduler;
+import com.caravel.adrollup.store.archive.PartScheduler.PartConsumer;
 import com.caravel.adrollup.transport.MemoryBudget;
-import com.caravel.adrollup.transport.system.LowPriorityThreadFactory;
+import com.caravel.adrollup.transport.Threads;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
@@ -33,8 +34,7 @@ final class TransferPool implements PartScheduler, AutoCloseable {
   /** A command has no other large use of its heap, but may run beside a node. */
   private static final int COMMAND_HEAP_DIVISOR = 16;
 
-  private static final ThreadFactory THREADS =
-      Thread.ofPlatform().daemon().name("transfer-", 0).factory();
+  private static final String THREAD_NAME = "transfer";
 
   private final Semaphore streams;
   private final ExecutorService fileExecutor;
@@ -58,11 +58,11 @@ final class TransferPool implements PartScheduler, AutoCloseable {
   }
 
   /** Creates a pool beside a running replica. progressListener runs after each part and file. */
-  static TransferPool createForNode(Runnable progressListener) {
+  static TransferPool createForNode(Threads threads, Runnable progressListener) {
     return new TransferPool(
         MAX_NODE_STREAM_COUNT,
         (MemoryBudget.BACKUPS.getBytes() - Archive.SCRUB_BYTES),
-        new LowPriorityThreadFactory(THREADS),
+        threads.createFactory(THREAD_NAME, Threads.Kind.BACKGROUND),
         progressListener);
   }
 
@@ -70,7 +70,7 @@ final class TransferPool implements PartScheduler, AutoCloseable {
     return new TransferPool(
         MAX_COMMAND_STREAM_COUNT,
         Runtime.getRuntime().maxMemory() / COMMAND_HEAP_DIVISOR,
-        THREADS,
+        Threads.SYSTEM.createFactory(THREAD_NAME, Threads.Kind.COMPUTING),
         () -> {});
   }
 

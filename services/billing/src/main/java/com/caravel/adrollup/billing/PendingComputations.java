@@ -1,14 +1,15 @@
 package com.caravel.adrollup.billing;
 
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.transport.Threads;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
 
 /**
@@ -26,30 +27,28 @@ final class PendingComputations<K, V> {
 
   private static final long RETRY_AFTER_MS = 1_000;
 
-  private final class Computation extends FutureTask<V> {
-    private volatile long expiresAtMs = Long.MAX_VALUE;
+  private final class Computation {
+    final CompletableFuture<V> outcome = new CompletableFuture<>();
+    volatile long expiresAtMs = Long.MAX_VALUE;
 
-    Computation(Callable<V> task) {
-      super(task);
-    }
-
-    @Override
-    protected void set(V value) {
+    void runTask(Callable<V> task) {
+      FutureTask<V> result = new FutureTask<>(task);
+      result.run();
       expiresAtMs = monotonicTimeMs.getAsLong() + OUTCOME_LIFETIME_MS;
-      super.set(value);
-    }
-
-    @Override
-    protected void setException(Throwable failure) {
-      expiresAtMs = monotonicTimeMs.getAsLong() + OUTCOME_LIFETIME_MS;
-      super.setException(failure);
+      if (result.state() == Future.State.SUCCESS) {
+        outcome.complete(result.resultNow());
+      } else {
+        outcome.completeExceptionally(result.exceptionNow());
+      }
     }
   }
 
+  private final Threads threads;
   private final LongSupplier monotonicTimeMs;
   private final Map<K, Computation> pendingByKey = new HashMap<>();
 
-  PendingComputations(LongSupplier monotonicTimeMs) {
+  PendingComputations(Threads threads, LongSupplier monotonicTimeMs) {
+    this.threads = threads;
     this.monotonicTimeMs = monotonicTimeMs;
   }
 
@@ -60,18 +59,17 @@ final class PendingComputations<K, V> {
    */
   V awaitOutcome(K key, Callable<V> task, long timeoutMs) throws IOException, InterruptedException {
     Computation computation = findOrStart(key, task);
-    try {
-      V value = computation.get(timeoutMs, TimeUnit.MILLISECONDS);
-      removePending(key, computation);
-      return value;
-    } catch (TimeoutException _) {
+    if (!threads.awaitCompletion(computation.outcome, timeoutMs)) {
       addPending(key, computation);
       throw ServiceException.unavailable(
           StatementService.STATEMENT_PENDING,
           "The statement is still being computed. Repeat the request at this node to create it.",
           RETRY_AFTER_MS);
+    }
+    removePending(key, computation);
+    try {
+      return computation.outcome.get();
     } catch (ExecutionException e) {
-      removePending(key, computation);
       switch (e.getCause()) {
         case IOException cause -> throw cause;
         case RuntimeException cause -> throw cause;
@@ -102,8 +100,8 @@ final class PendingComputations<K, V> {
           "This node is still computing %d other statements.".formatted(pendingByKey.size()),
           RETRY_AFTER_MS);
     }
-    Computation computation = new Computation(task);
-    Thread.ofVirtual().name("statement").start(computation);
+    Computation computation = new Computation();
+    threads.startThread("statement", () -> computation.runTask(task));
     return computation;
   }
 }

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.billing;
 
+import com.caravel.adrollup.model.error.ServiceException;
+
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
@@ -23,6 +25,14 @@ public record RetentionFloors(long rawFloorMs, long rollupFloorMs) {
   static RetentionFloors of(Settings settings) {
     return new RetentionFloors(
         settings.get(RetentionSettings.RAW_FLOOR), settings.get(RetentionSettings.ROLLUP_FLOOR));
+  }
+
+  /**
+   * Returns failure, or {@code retention_changed} if the request planned its queries under the floors
+   * of initial and an expiry has overtaken them. The request itself is valid then.
+   */
+  static ServiceException convertFailure(ServiceException failure, Settings initial, Settings current) {
+    return failure.getCode().equals("data_expired") && !of(initial).equals(of(current)) ? StatementStore.createRetentionChangedError() : failure;
   }
 
   RetentionFloors raiseTo(RetentionFloors other) {

@@ -60,7 +60,10 @@ public final class SavedTotalsReader {
             SumBodies.class,
             Rows.class,
             queries.getEnvironment().loop(),
-            task -> Reconciler.THREAD_FACTORY.newThread(task).start(),
+            task ->
+                Reconciler.createThreadFactory(queries.getEnvironment().threads())
+                    .newThread(task)
+                    .start(),
             this::readSnapshot);
   }
 

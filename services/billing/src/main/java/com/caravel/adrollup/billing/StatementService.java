@@ -1,5 +1,7 @@
 package com.caravel.adrollup.billing;
 
+import com.caravel.adrollup.model.error.ServiceException;
+
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
@@ -67,7 +69,8 @@ public final class StatementService {
     this.repeatChecks = repeatChecks;
     savedTotals = new SavedTotalsReader(gate.getQueryService());
     this.conflicts = conflicts;
-    computations = new PendingComputations<>(environment.clock()::getMonotonicMs);
+    computations =
+        new PendingComputations<>(environment.threads(), environment.clock()::getMonotonicMs);
   }
 
   /**
@@ -102,11 +105,9 @@ public final class StatementService {
             RepeatChecks.listAcceptingAdvertisers(catalogTerms.entries()),
             request.acceptsRepeats(),
             request.acceptsUnaudited());
-    Computed computed =
-        computations.awaitOutcome(
-            inputs,
-            () -> computeStatement(inputs, index, chain, overlaps, settings),
-            settings.getMillis(QuerySettings.QUERY_TIMEOUT));
+    Computed computed;
+ try { computed = computations.awaitOutcome(inputs, () -> computeStatement(inputs, index, chain, overlaps, settings), settings.getMillis(QuerySettings.QUERY_TIMEOUT)); }
+ catch (ServiceException e) { throw RetentionFloors.convertFailure(e, settings, environment.settings()); }
     if (isNew) {
       catalogTerms.checkListed(request, computed.statement(), settings);
     }

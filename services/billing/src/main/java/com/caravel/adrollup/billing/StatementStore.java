@@ -203,12 +203,10 @@ public final class StatementStore implements StatementSource {
         || !initial
             .get(RetentionSettings.PURGED_ADVERTISERS)
             .equals(current.get(RetentionSettings.PURGED_ADVERTISERS))) {
-      throw ServiceException.unavailable(
-          "retention_changed",
-          "A purge or an expiry ran during this request. Repeat the request. If 'adrollup retention' was interrupted, run it again first.",
-          1_000);
-    }
-  }
+      throw createRetentionChangedError(); } }
+
+ static ServiceException createRetentionChangedError() {
+ return ServiceException.unavailable("retention_changed", "A purge or an expiry ran during this request. Repeat the request. If 'adrollup retention' was interrupted, run it again first.", 1_000); }
 
   /**
    * Appends a statement that a takeover started without, or cancels it if it would bill an amount

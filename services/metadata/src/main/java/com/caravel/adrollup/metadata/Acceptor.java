@@ -19,7 +19,7 @@ final class Acceptor {
   private static final Logger LOGGER = LoggerFactory.getLogger(Acceptor.class);
 
   private final NodeEnvironment environment;
-  private final LogReplica replica;
+  private final MetadataReplica replica;
   private final SegmentStore segments;
   private final BooleanSupplier hasUnimportedDocuments;
   private final Set<String> mergedPeers = new ConcurrentSkipListSet<>();
@@ -27,7 +27,7 @@ final class Acceptor {
 
   Acceptor(
       NodeEnvironment environment,
-      LogReplica replica,
+      MetadataReplica replica,
       SegmentStore segments,
       BooleanSupplier hasUnimportedDocuments) {
     this.environment = environment;
@@ -38,11 +38,11 @@ final class Acceptor {
     environment
         .rpc()
         .register(
-            LogProtocol.VOTE, (caller, request) -> castVote(caller.nodeName(), request.body()));
+            MetadataProtocol.VOTE, (caller, request) -> castVote(caller.nodeName(), request.body()));
     environment
         .rpc()
         .register(
-            LogProtocol.GET_STATE,
+            MetadataProtocol.GET_STATE,
             (caller, request) -> {
               // A caller selects a node that answers as its proposer.
               environment.checkDiskNotStalled();
@@ -88,10 +88,10 @@ final class Acceptor {
 
   private void mergePeerState(String peer, boolean requestsMerge) {
     long startIncarnation = incarnation;
-    var request = new LogProtocol.StateRequest(replica.getHead().index(), requestsMerge);
+    var request = new MetadataProtocol.StateRequest(replica.getHead().index(), requestsMerge);
     var _ =
-        LogProtocol.callNode(
-                environment, peer, LogProtocol.GET_STATE, request, LogProtocol.REQUEST_TIMEOUT_MS)
+        MetadataProtocol.callNode(
+                environment, peer, MetadataProtocol.GET_STATE, request, MetadataProtocol.REQUEST_TIMEOUT_MS)
             .thenCompose(state -> mergeState(peer, state))
             .whenComplete(
                 (_, failure) -> {
@@ -103,7 +103,7 @@ final class Acceptor {
                 });
   }
 
-  private CompletableFuture<?> mergeState(String peer, LogProtocol.NodeState state) {
+  private CompletableFuture<?> mergeState(String peer, MetadataProtocol.NodeState state) {
     LogHead accepted = state.vote().accepted();
     return (state.newerHead() == null
             ? CompletableFuture.allOf()
@@ -116,8 +116,8 @@ final class Acceptor {
         .thenCompose(_ -> replica.updateVote(vote -> vote.mergeWith(state.vote())));
   }
 
-  private CompletableFuture<Message<LogProtocol.NodeState>> castVote(
-      String proposer, LogProtocol.VoteRequest request) {
+  private CompletableFuture<Message<MetadataProtocol.NodeState>> castVote(
+      String proposer, MetadataProtocol.VoteRequest request) {
     long baseIndex = request.base().index();
     if (replica.getHead().index() > baseIndex) {
       return CompletableFuture.completedFuture(describeState(baseIndex));
@@ -145,10 +145,10 @@ final class Acceptor {
         .thenApply(_ -> describeState(baseIndex));
   }
 
-  private Message<LogProtocol.NodeState> describeState(long knownIndex) {
+  private Message<MetadataProtocol.NodeState> describeState(long knownIndex) {
     LogHead head = replica.getHead();
     return Message.of(
-        new LogProtocol.NodeState(
+        new MetadataProtocol.NodeState(
             incarnation,
             head.index() > knownIndex ? head : null,
             replica.getVote(),

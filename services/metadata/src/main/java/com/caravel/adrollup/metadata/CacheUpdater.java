@@ -23,7 +23,7 @@ final class CacheUpdater {
   private static final long DISTRIBUTION_REQUEST_TIMEOUT_MS = 10_000;
 
   private final NodeEnvironment environment;
-  private final LogReplica replica;
+  private final MetadataReplica replica;
   private final SegmentStore segments;
   private final BooleanSupplier hasUnimportedDocuments;
 
@@ -36,7 +36,7 @@ final class CacheUpdater {
 
   CacheUpdater(
       NodeEnvironment environment,
-      LogReplica replica,
+      MetadataReplica replica,
       SegmentStore segments,
       BooleanSupplier hasUnimportedDocuments) {
     this.environment = environment;
@@ -62,7 +62,7 @@ final class CacheUpdater {
   CompletableFuture<?> refreshCache() {
     if (!caughtUp) {
       // This node may have lost its own copy, so it awaits every other.
-      return pollCluster(LogProtocol.REQUEST_TIMEOUT_MS).thenAccept(this::finishCatchUp);
+      return pollCluster(MetadataProtocol.REQUEST_TIMEOUT_MS).thenAccept(this::finishCatchUp);
     }
     LogHead head = replica.getHead();
     List<String> nodeNames = head.listVotersAndCandidates(environment.topology());
@@ -72,7 +72,7 @@ final class CacheUpdater {
             poll ->
                 hasMajority.test(poll)
                     ? learnNewestHead(poll)
-                    : pollCluster(LogProtocol.STRAGGLER_TIMEOUT_MS));
+                    : pollCluster(MetadataProtocol.STRAGGLER_TIMEOUT_MS));
   }
 
   /** Copies what a random node has, and the segments that this node has lost. */
@@ -119,8 +119,8 @@ final class CacheUpdater {
         environment.loop().schedule(DISTRIBUTION_TIMEOUT_MS, () -> finished.complete(true));
     for (String nodeName : nodeNames) {
       var _ =
-          LogProtocol.callNode(
-                  environment, nodeName, LogProtocol.LEARN, head, DISTRIBUTION_REQUEST_TIMEOUT_MS)
+          MetadataProtocol.callNode(
+                  environment, nodeName, MetadataProtocol.LEARN, head, DISTRIBUTION_REQUEST_TIMEOUT_MS)
               .whenComplete(
                   (_, failure) -> {
                     pendingNodes.remove(nodeName);
@@ -144,7 +144,7 @@ final class CacheUpdater {
   }
 
   private CompletableFuture<StatePoll> pollCluster(long stragglerTimeoutMs) {
-    List<String> established = LogProtocol.listEstablishedNodes(environment.topology());
+    List<String> established = MetadataProtocol.listEstablishedNodes(environment.topology());
     int requiredCount = Math.ceilDiv(established.size(), 2);
     return StatePoll.pollNodes(
             environment,
@@ -155,7 +155,7 @@ final class CacheUpdater {
         .thenCompose(
             poll -> {
               if (poll.states().size() < requiredCount) {
-                throw LogProtocol.createUnavailableError(
+                throw MetadataProtocol.createUnavailableError(
                     "%d central nodes answered, but %d must"
                         .formatted(poll.states().size(), requiredCount));
               }
@@ -168,8 +168,8 @@ final class CacheUpdater {
     if (!poll.getNewestHead().migrated()
         && !hasUnimportedDocuments.getAsBoolean()
         && poll.states().values().stream()
-            .anyMatch(LogProtocol.NodeState::hasUnimportedDocuments)) {
-      throw LogProtocol.createUnavailableError(
+            .anyMatch(MetadataProtocol.NodeState::hasUnimportedDocuments)) {
+      throw MetadataProtocol.createUnavailableError(
           "Other nodes have yet to import their documents into the metadata log");
     }
     caughtUp = true;
@@ -180,7 +180,7 @@ final class CacheUpdater {
   }
 
   private List<String> listShuffledNodes() {
-    List<String> nodeNames = new ArrayList<>(LogProtocol.listCentralNodes(environment.topology()));
+    List<String> nodeNames = new ArrayList<>(MetadataProtocol.listCentralNodes(environment.topology()));
     nodeNames.remove(environment.nodeName());
     Collections.shuffle(nodeNames, environment.random());
     return nodeNames;

@@ -27,13 +27,13 @@ final class Compactor {
   private record Plan(List<SegmentId> inputs, List<Revision> liveRevisions) {}
 
   private final NodeEnvironment environment;
-  private final LogReplica replica;
+  private final MetadataReplica replica;
   private final SegmentStore segments;
-  private final LogClient client;
+  private final MetadataClient client;
   private long checkedIndex;
 
   Compactor(
-      NodeEnvironment environment, LogReplica replica, SegmentStore segments, LogClient client) {
+      NodeEnvironment environment, MetadataReplica replica, SegmentStore segments, MetadataClient client) {
     this.environment = environment;
     this.replica = replica;
     this.segments = segments;
@@ -46,7 +46,7 @@ final class Compactor {
   }
 
   private CompletableFuture<Boolean> runNextCompaction() {
-    LogReplica.View view = replica.getView();
+    MetadataReplica.View view = replica.getView();
     long index = view.head().index();
     if (index == checkedIndex
         || !view.isComplete()

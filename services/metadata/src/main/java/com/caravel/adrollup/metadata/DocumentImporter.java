@@ -34,18 +34,18 @@ final class DocumentImporter {
   private static final String OBSOLETE_KIND = "currency-claims";
 
   private final NodeEnvironment environment;
-  private final LogReplica replica;
+  private final MetadataReplica replica;
   private final SegmentFiles files;
   private final LocalDocuments localDocuments;
-  private final LogClient client;
+  private final MetadataClient client;
   private final Runnable readGuard;
 
   DocumentImporter(
       NodeEnvironment environment,
-      LogReplica replica,
+      MetadataReplica replica,
       SegmentFiles files,
       LocalDocuments localDocuments,
-      LogClient client,
+      MetadataClient client,
       Runnable readGuard) {
     this.environment = environment;
     this.replica = replica;
@@ -56,7 +56,7 @@ final class DocumentImporter {
   }
 
   CompletableFuture<?> importDocuments() {
-    LogReplica.View view = replica.getView();
+    MetadataReplica.View view = replica.getView();
     if (view.head().hasImported(environment.nodeName())
         && localDocuments.isEmpty()
         && view.unimported().getSegments().isEmpty()) {
@@ -67,7 +67,7 @@ final class DocumentImporter {
   }
 
   /** Returns whether another step follows. */
-  private CompletableFuture<Boolean> importNextChunk(LogReplica.View view) {
+  private CompletableFuture<Boolean> importNextChunk(MetadataReplica.View view) {
     // This follows the read, so it is for the lineage of view or a later one.
     readGuard.run();
     List<DocumentId> localIds = localDocuments.listIds("");
@@ -79,7 +79,7 @@ final class DocumentImporter {
                 revisions.isEmpty() ? finishImport(view, localIds) : writeChunk(view, revisions));
   }
 
-  private CompletableFuture<Boolean> writeChunk(LogReplica.View view, List<Revision> revisions) {
+  private CompletableFuture<Boolean> writeChunk(MetadataReplica.View view, List<Revision> revisions) {
     List<String> readSubjects =
         Stream.concat(
                 Stream.of(LogHead.MIGRATION),
@@ -92,7 +92,7 @@ final class DocumentImporter {
         .thenApply(_ -> true);
   }
 
-  private CompletableFuture<Boolean> finishImport(LogReplica.View view, List<DocumentId> localIds) {
+  private CompletableFuture<Boolean> finishImport(MetadataReplica.View view, List<DocumentId> localIds) {
     if (!view.head().hasImported(environment.nodeName())) {
       return client
           .submitChange(new Change.FinishImport(view.head().index(), environment.nodeName()))
@@ -112,7 +112,7 @@ final class DocumentImporter {
                         }));
   }
 
-  private List<Revision> planChunk(LogReplica.View view, List<DocumentId> localIds)
+  private List<Revision> planChunk(MetadataReplica.View view, List<DocumentId> localIds)
       throws IOException {
     List<DocumentId> sourceIds = new ArrayList<>(localIds);
     view.unimported().getKinds().forEach(kind -> sourceIds.addAll(view.unimported().listIds(kind)));
@@ -166,7 +166,7 @@ final class DocumentImporter {
   }
 
   /** Returns null for a corrupt revision, of which other nodes have copies. */
-  private byte @Nullable [] readSourceContent(LogReplica.View view, DocumentId id)
+  private byte @Nullable [] readSourceContent(MetadataReplica.View view, DocumentId id)
       throws IOException {
     Segment.Location location = view.unimported().findLocation(id);
     try {

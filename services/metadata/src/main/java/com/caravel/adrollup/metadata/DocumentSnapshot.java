@@ -6,10 +6,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The documents as of one committed entry of the log. Immutable. */
 public final class DocumentSnapshot {
-  private final LogReplica.View view;
+  private final MetadataReplica.View view;
   private final Topology topology;
 
-  DocumentSnapshot(LogReplica.View view, Topology topology) {
+  DocumentSnapshot(MetadataReplica.View view, Topology topology) {
     this.view = view;
     this.topology = topology;
   }
@@ -28,7 +28,7 @@ public final class DocumentSnapshot {
     return topology;
   }
 
-  LogReplica.View getView() {
+  MetadataReplica.View getView() {
     return view;
   }
 }

@@ -14,8 +14,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,7 +71,7 @@ public final class DocumentStore {
   /** Returns every completed write, or throws {@code documents_unavailable}. */
   public DocumentSnapshot readSnapshot() throws IOException, InterruptedException {
     log.getReadGuard().run();
-    LogReplica.View view = awaitResult(log.readCommitted(), TIMEOUT_MS);
+    MetadataReplica.View view = awaitResult(log.readCommitted(), TIMEOUT_MS);
     return new DocumentSnapshot(view, environment.topology());
   }
 
@@ -138,7 +136,7 @@ public final class DocumentStore {
     DocumentSnapshot snapshot = readSnapshot();
     var _ = commitRevisions(snapshot, List.of(), List.of(createOwnRevision(kind, content)));
     if (!distributeWrites()) {
-      throw LogProtocol.createUnavailableError(
+      throw MetadataProtocol.createUnavailableError(
           "The document of kind=%s is on no majority of the central nodes".formatted(kind));
     }
   }
@@ -163,7 +161,7 @@ public final class DocumentStore {
   public List<DocumentId> listAllDocuments() throws IOException, InterruptedException {
     refreshCache();
     List<DocumentId> localIds = localDocuments.listIds("");
-    LogReplica.View view = log.getView();
+    MetadataReplica.View view = log.getView();
     List<DocumentId> ids = new ArrayList<>(selectVisible(localIds.stream(), view));
     for (String kind : view.unimported().getKinds()) {
       ids.addAll(selectVisible(view.unimported().listIds(kind).stream(), view));
@@ -221,7 +219,7 @@ public final class DocumentStore {
   public List<DocumentId> listLocalDocuments(String kind) {
     // In this order, a revision that is being imported is in one of the two.
     List<DocumentId> localIds = localDocuments.listIds(kind + '.');
-    LogReplica.View view = log.getView();
+    MetadataReplica.View view = log.getView();
     List<DocumentId> uncommitted =
         selectVisible(
             Stream.concat(localIds.stream(), view.unimported().listIds(kind).stream()), view);
@@ -234,7 +232,7 @@ public final class DocumentStore {
   /** Returns this node's revision of a document, however old. Does not block. */
   public Optional<DocumentId> findStoredRevision(String kind, String name) {
     DocumentId localId = localDocuments.findRevision(kind, name);
-    LogReplica.View view = log.getView();
+    MetadataReplica.View view = log.getView();
     DocumentId newest = view.documents().findRevision(kind, name);
     for (DocumentId id : Arrays.asList(localId, view.unimported().findRevision(kind, name))) {
       if (id != null && isVisible(id, view) && id.supersedes(newest)) {
@@ -271,7 +269,7 @@ public final class DocumentStore {
 
   private <T> @Nullable T readFromSegment(DocumentId id, ContentReader<T> reader)
       throws IOException {
-    LogReplica.View view = log.getView();
+    MetadataReplica.View view = log.getView();
     Segment.Location location = view.documents().findLocation(id);
     if (location == null) {
       location = view.unimported().findLocation(id);
@@ -298,12 +296,12 @@ public final class DocumentStore {
     return reader.readContent(location);
   }
 
-  private List<DocumentId> selectVisible(Stream<DocumentId> uncommittedIds, LogReplica.View view) {
+  private List<DocumentId> selectVisible(Stream<DocumentId> uncommittedIds, MetadataReplica.View view) {
     return uncommittedIds.filter(id -> isVisible(id, view)).toList();
   }
 
   /** After the migration, only a node's own documents are valid outside the log. */
-  private boolean isVisible(DocumentId uncommittedId, LogReplica.View view) {
+  private boolean isVisible(DocumentId uncommittedId, MetadataReplica.View view) {
     return !view.head().migrated() || uncommittedId.name().equals(environment.nodeName());
   }
 
@@ -325,13 +323,14 @@ public final class DocumentStore {
     var _ = awaitResult(log.refreshCache(), TIMEOUT_MS);
   }
 
-  private static <T> T awaitResult(CompletableFuture<T> future, long timeoutMs)
+  private <T> T awaitResult(CompletableFuture<T> future, long timeoutMs)
       throws IOException, InterruptedException {
-    try {
-      return future.get(timeoutMs, TimeUnit.MILLISECONDS);
-    } catch (TimeoutException _) {
-      throw LogProtocol.createUnavailableError(
+    if (!environment.threads().awaitCompletion(future, timeoutMs)) {
+      throw MetadataProtocol.createUnavailableError(
           "The metadata log did not answer within timeoutMs=" + timeoutMs);
+    }
+    try {
+      return future.get();
     } catch (ExecutionException e) {
       if (Futures.unwrap(e) instanceof RuntimeException cause) {
         throw cause;

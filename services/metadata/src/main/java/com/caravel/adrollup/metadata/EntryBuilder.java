@@ -112,7 +112,7 @@ final class EntryBuilder {
    */
   private boolean hasImportedEnoughNodes() {
     return importedNodes.containsAll(LogHead.listCandidates(topology))
-        && LogProtocol.listEstablishedNodes(topology).stream()
+        && MetadataProtocol.listEstablishedNodes(topology).stream()
                 .filter(name -> !importedNodes.contains(name))
                 .count()
             <= 1;

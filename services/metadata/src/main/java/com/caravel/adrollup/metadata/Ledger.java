@@ -43,7 +43,7 @@ public final class Ledger {
     List<DocumentId> ids = dropAbandoned(snapshot.listIds(DOCUMENT_KIND));
     int count = countConsecutive(ids);
     if (count < ids.size()) {
-      throw LogProtocol.createUnavailableError(
+      throw MetadataProtocol.createUnavailableError(
           "The ledger lacks the entry with sequence=" + (count + 1));
     }
     return readEntries(ids, id -> documents.readContent(snapshot, id));
@@ -163,7 +163,7 @@ public final class Ledger {
       if (entry == null) {
         byte[] content = reader.readContent(id);
         if (content == null) {
-          throw LogProtocol.createUnavailableError(
+          throw MetadataProtocol.createUnavailableError(
               "The ledger entry with sequence=%s is being replaced".formatted(id.name()));
         }
         entry = new String(content, StandardCharsets.UTF_8);

@@ -48,9 +48,9 @@ public final class MetadataLog {
   private final Runnable readGuard;
   private final LocalDocuments localDocuments;
   private final SegmentStore segments;
-  private final LogReplica replica;
+  private final MetadataReplica replica;
   private final Acceptor acceptor;
-  private final LogClient client;
+  private final MetadataClient client;
   private final CacheUpdater cache;
   private final VoterMonitor voterMonitor;
   private volatile long joinDeadlineMs = Long.MAX_VALUE;
@@ -65,10 +65,10 @@ public final class MetadataLog {
     this.readGuard = readGuard;
     localDocuments = new LocalDocuments(environment.disk());
     segments = new SegmentStore(environment);
-    replica = new LogReplica(environment, segments);
+    replica = new MetadataReplica(environment, segments);
     acceptor = new Acceptor(environment, replica, segments, this::hasUnimportedDocuments);
     var _ = new Proposer(environment, replica, segments);
-    client = new LogClient(environment, replica, segments);
+    client = new MetadataClient(environment, replica, segments);
     cache = new CacheUpdater(environment, replica, segments, this::hasUnimportedDocuments);
     voterMonitor = new VoterMonitor(environment, replica, client);
   }
@@ -116,7 +116,7 @@ public final class MetadataLog {
         head.index() - LogHead.createInitial(topology).index(),
         head.selectVoters(topology),
         acceptor.canVote(head.selectVoters(topology)),
-        LogProtocol.listEstablishedNodes(topology).stream()
+        MetadataProtocol.listEstablishedNodes(topology).stream()
             .filter(name -> !head.hasImported(name))
             .toList(),
         head.segments().size(),
@@ -140,7 +140,7 @@ public final class MetadataLog {
                     .thenApply(
                         applied -> {
                           if (!applied && environment.topology().version() < candidate.version()) {
-                            throw LogProtocol.createUnavailableError(
+                            throw MetadataProtocol.createUnavailableError(
                                 "version=%d conflicts with a pending change, or removes one of voters=%s"
                                     .formatted(candidate.version(), getStatus().voters()));
                           }
@@ -149,7 +149,7 @@ public final class MetadataLog {
   }
 
   /** Returns every document that was committed before this call. */
-  CompletableFuture<LogReplica.View> readCommitted() {
+  CompletableFuture<MetadataReplica.View> readCommitted() {
     return runWithRetries(
         () ->
             client
@@ -157,7 +157,7 @@ public final class MetadataLog {
                 .thenApply(
                     view -> {
                       if (!view.head().migrated()) {
-                        throw LogProtocol.createUnavailableError(
+                        throw MetadataProtocol.createUnavailableError(
                             "nodes=%s have yet to import their documents into the metadata log"
                                 .formatted(getStatus().awaitedImports()));
                       }
@@ -191,9 +191,9 @@ public final class MetadataLog {
   CompletableFuture<Boolean> distributeHead() {
     return runOnLoop(
         () -> {
-          List<String> established = LogProtocol.listEstablishedNodes(environment.topology());
+          List<String> established = MetadataProtocol.listEstablishedNodes(environment.topology());
           return cache
-              .distributeHead(LogProtocol.listCentralNodes(environment.topology()), 0)
+              .distributeHead(MetadataProtocol.listCentralNodes(environment.topology()), 0)
               .thenApply(
                   holders ->
                       established.stream().filter(holders::contains).count()
@@ -205,7 +205,7 @@ public final class MetadataLog {
     return runOnLoop(() -> cache.repairSegment(id).thenApply(_ -> true));
   }
 
-  LogReplica.View getView() {
+  MetadataReplica.View getView() {
     return replica.getView();
   }
 
@@ -233,7 +233,7 @@ public final class MetadataLog {
         .thenAccept(
             holders -> {
               if (holders.size() < LogHead.QUORUM_SIZE) {
-                throw LogProtocol.createUnavailableError(
+                throw MetadataProtocol.createUnavailableError(
                     "Of the future voters=%s, only %s have the metadata log"
                         .formatted(candidates, holders));
               }

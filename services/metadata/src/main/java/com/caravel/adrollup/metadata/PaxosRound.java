@@ -21,7 +21,7 @@ final class PaxosRound {
   record Decision(LogHead head, String holder) {}
 
   private final NodeEnvironment environment;
-  private final LogReplica replica;
+  private final MetadataReplica replica;
   private final LogHead base;
   private final Ballot ballot;
   private final List<String> voters;
@@ -32,7 +32,7 @@ final class PaxosRound {
   private String acceptedHolder;
   private @Nullable Decision laterDecision;
 
-  PaxosRound(NodeEnvironment environment, LogReplica replica, LogHead base, long round) {
+  PaxosRound(NodeEnvironment environment, MetadataReplica replica, LogHead base, long round) {
     this.environment = environment;
     this.replica = replica;
     this.base = base;
@@ -78,14 +78,14 @@ final class PaxosRound {
   }
 
   private CompletableFuture<Void> collectVotes(@Nullable LogHead proposal) {
-    var request = new LogProtocol.VoteRequest(base, ballot, proposal);
+    var request = new MetadataProtocol.VoteRequest(base, ballot, proposal);
     List<SegmentId> added = new ArrayList<>(proposal == null ? List.of() : proposal.segments());
     added.removeAll(Set.copyOf(base.segments()));
-    long timeoutMs = LogProtocol.computeTimeoutMs(added);
+    long timeoutMs = MetadataProtocol.computeTimeoutMs(added);
     return QuorumCall.callNodes(
             environment.loop(),
             List.copyOf(remainingVoters),
-            voter -> LogProtocol.callNode(environment, voter, LogProtocol.VOTE, request, timeoutMs),
+            voter -> MetadataProtocol.callNode(environment, voter, MetadataProtocol.VOTE, request, timeoutMs),
             states ->
                 states.values().stream().anyMatch(state -> state.newerHead() != null)
                     || states.entrySet().stream()
@@ -94,19 +94,19 @@ final class PaxosRound {
                                     findProblem(entry.getKey(), entry.getValue(), proposal) == null)
                             .count()
                         >= LogHead.QUORUM_SIZE,
-            LogProtocol.STRAGGLER_TIMEOUT_MS)
+            MetadataProtocol.STRAGGLER_TIMEOUT_MS)
         .thenAccept(
             call -> {
               problemsByNode.putAll(call.getProblems());
               call.getResponses().forEach((voter, state) -> countVote(voter, state, proposal));
               remainingVoters.removeAll(problemsByNode.keySet());
               if (laterDecision != null || remainingVoters.size() < LogHead.QUORUM_SIZE) {
-                throw LogProtocol.createNoQuorumError(problemsByNode);
+                throw MetadataProtocol.createNoQuorumError(problemsByNode);
               }
             });
   }
 
-  private void countVote(String voter, LogProtocol.NodeState state, @Nullable LogHead proposal) {
+  private void countVote(String voter, MetadataProtocol.NodeState state, @Nullable LogHead proposal) {
     if (state.newerHead() != null) {
       laterDecision = new Decision(state.newerHead(), voter);
     }
@@ -123,7 +123,7 @@ final class PaxosRound {
 
   /** Returns why the vote of voter does not count, or null. */
   private @Nullable String findProblem(
-      String voter, LogProtocol.NodeState state, @Nullable LogHead proposal) {
+      String voter, MetadataProtocol.NodeState state, @Nullable LogHead proposal) {
     if (!state.canVote(voter, voters)) {
       return state.describeAwaitedPeers(voter, voters);
     } else if (incarnationsByNode.getOrDefault(voter, state.incarnation()) != state.incarnation()) {

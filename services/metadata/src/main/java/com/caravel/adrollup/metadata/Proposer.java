@@ -17,40 +17,40 @@ final class Proposer {
   private static final int MAX_ROUND_COUNT = 4;
   private static final int MAX_BACKOFF_MS = 100;
 
-  private record PendingChange(Change change, CompletableFuture<LogProtocol.Outcome> outcome) {}
+  private record PendingChange(Change change, CompletableFuture<MetadataProtocol.Outcome> outcome) {}
 
   private final NodeEnvironment environment;
-  private final LogReplica replica;
+  private final MetadataReplica replica;
   private final SegmentStore segments;
   private final List<PendingChange> queue = new ArrayList<>();
   private boolean hasRunningBatch;
   private long highestRound;
 
-  Proposer(NodeEnvironment environment, LogReplica replica, SegmentStore segments) {
+  Proposer(NodeEnvironment environment, MetadataReplica replica, SegmentStore segments) {
     this.environment = environment;
     this.replica = replica;
     this.segments = segments;
     environment
         .rpc()
         .register(
-            LogProtocol.SUBMIT,
+            MetadataProtocol.SUBMIT,
             (caller, request) ->
                 submitChange(caller.nodeName(), request.body().change()).thenApply(Message::of));
   }
 
-  private CompletableFuture<LogProtocol.Outcome> submitChange(String client, Change change) {
+  private CompletableFuture<MetadataProtocol.Outcome> submitChange(String client, Change change) {
     LogHead head = replica.getHead();
     // This saves the copy of a segment. The other conflicts depend on the head being current.
     if (change instanceof Change.Write
         && !new EntryBuilder(head, environment.topology()).applyChange(change)) {
-      return CompletableFuture.completedFuture(new LogProtocol.Outcome(false, head));
+      return CompletableFuture.completedFuture(new MetadataProtocol.Outcome(false, head));
     }
     return segments
         .fetchSegments(change.listNewSegments(), List.of(client))
         .thenCompose(
             _ -> {
               if (queue.size() >= MAX_QUEUED_CHANGES) {
-                throw LogProtocol.createUnavailableError(
+                throw MetadataProtocol.createUnavailableError(
                     "node=%s has %d queued changes"
                         .formatted(environment.nodeName(), queue.size()));
               }
@@ -91,7 +91,7 @@ final class Proposer {
       completeBatch(batch, results, base);
       return CompletableFuture.allOf();
     } else if (remainingRoundCount == 0) {
-      throw LogProtocol.createUnavailableError(
+      throw MetadataProtocol.createUnavailableError(
           "Other nodes are committing changes to the metadata log");
     }
     PaxosRound round = new PaxosRound(environment, replica, base, ++highestRound);
@@ -106,7 +106,7 @@ final class Proposer {
               highestRound = Math.max(highestRound, round.getHighestRound());
               // A random delay keeps two proposers from preempting each other in every round.
               return isPreempted
-                  ? LogProtocol.sleep(
+                  ? MetadataProtocol.sleep(
                           environment.loop(), environment.random().nextInt(MAX_BACKOFF_MS))
                       .thenApply(_ -> false)
                   : CompletableFuture.failedFuture(failure);
@@ -128,7 +128,7 @@ final class Proposer {
         .learnHead(decision.head(), decision.holder())
         .thenCompose(
             _ -> {
-              for (String nodeName : LogProtocol.listCentralNodes(environment.topology())) {
+              for (String nodeName : MetadataProtocol.listCentralNodes(environment.topology())) {
                 if (!voters.contains(nodeName)) {
                   var _ = sendHead(nodeName, decision.head());
                 }
@@ -143,14 +143,14 @@ final class Proposer {
   }
 
   private CompletableFuture<Empty> sendHead(String nodeName, LogHead head) {
-    return LogProtocol.callNode(
-        environment, nodeName, LogProtocol.LEARN, head, LogProtocol.REQUEST_TIMEOUT_MS);
+    return MetadataProtocol.callNode(
+        environment, nodeName, MetadataProtocol.LEARN, head, MetadataProtocol.REQUEST_TIMEOUT_MS);
   }
 
   private static void completeBatch(
       List<PendingChange> batch, List<Boolean> results, LogHead head) {
     for (int index = 0; index < batch.size(); index++) {
-      batch.get(index).outcome().complete(new LogProtocol.Outcome(results.get(index), head));
+      batch.get(index).outcome().complete(new MetadataProtocol.Outcome(results.get(index), head));
     }
   }
 }

@@ -48,11 +48,11 @@ final class SegmentStore {
     this.environment = environment;
     files = new SegmentFiles(environment.disk());
     files.loadSegments().forEach(this::addSegment);
-    environment.rpc().register(LogProtocol.READ_BLOCK, (_, request) -> readBlock(request.body()));
+    environment.rpc().register(MetadataProtocol.READ_BLOCK, (_, request) -> readBlock(request.body()));
     environment
         .rpc()
         .register(
-            LogProtocol.VERIFY_SEGMENT,
+            MetadataProtocol.VERIFY_SEGMENT,
             (_, request) -> verifySegment(request.body()).thenApply(_ -> Empty.MESSAGE));
   }
 
@@ -199,7 +199,7 @@ final class SegmentStore {
       SegmentId id, Deque<String> peers, int remainingAttemptCount) {
     if (remainingAttemptCount == 0) {
       return CompletableFuture.failedFuture(
-          LogProtocol.createUnavailableError(
+          MetadataProtocol.createUnavailableError(
               "No node has supplied metadata segment=" + id.digest()));
     }
     String peer = peers.getFirst();
@@ -208,12 +208,12 @@ final class SegmentStore {
             failure -> {
               if (Futures.unwrap(failure) instanceof CorruptFileException) {
                 var _ =
-                    LogProtocol.callNode(
+                    MetadataProtocol.callNode(
                         environment,
                         peer,
-                        LogProtocol.VERIFY_SEGMENT,
+                        MetadataProtocol.VERIFY_SEGMENT,
                         id,
-                        LogProtocol.BLOCK_TIMEOUT_MS);
+                        MetadataProtocol.BLOCK_TIMEOUT_MS);
               }
               LOGGER.debug("Cannot copy segment={} from node={}", id.digest(), peer, failure);
               peers.addLast(peers.removeFirst());
@@ -230,9 +230,9 @@ final class SegmentStore {
         .call(
             peer,
             Lane.BACKLOG,
-            LogProtocol.READ_BLOCK,
-            Message.of(new LogProtocol.BlockRequest(id, offset)),
-            LogProtocol.BLOCK_TIMEOUT_MS)
+            MetadataProtocol.READ_BLOCK,
+            Message.of(new MetadataProtocol.BlockRequest(id, offset)),
+            MetadataProtocol.BLOCK_TIMEOUT_MS)
         .thenCompose(
             response -> {
               ByteBuffer block = response.payload();
@@ -251,7 +251,7 @@ final class SegmentStore {
   }
 
   /** The reader verifies what it receives, and tells this node if that was corrupt. */
-  private CompletableFuture<Message<Empty>> readBlock(LogProtocol.BlockRequest request) {
+  private CompletableFuture<Message<Empty>> readBlock(MetadataProtocol.BlockRequest request) {
     SegmentId id = request.segment();
     if (!segmentsById.containsKey(id)) {
       throw createMissingError(id);
@@ -280,7 +280,7 @@ final class SegmentStore {
   }
 
   private ServiceException createMissingError(SegmentId id) {
-    return LogProtocol.createUnavailableError(
+    return MetadataProtocol.createUnavailableError(
         "node=%s lacks metadata segment=%s".formatted(environment.nodeName(), id.digest()));
   }
 }

@@ -17,7 +17,7 @@ import java.util.function.Predicate;
  * @param problems why each of the other polled nodes has no state
  */
 record StatePoll(
-    LogHead knownHead, Map<String, LogProtocol.NodeState> states, Map<String, String> problems) {
+    LogHead knownHead, Map<String, MetadataProtocol.NodeState> states, Map<String, String> problems) {
   /** Polls nodeNames; see {@link QuorumCall#callNodes}. Event loop only. */
   static CompletableFuture<StatePoll> pollNodes(
       NodeEnvironment environment,
@@ -25,17 +25,17 @@ record StatePoll(
       List<String> nodeNames,
       Predicate<StatePoll> isSufficient,
       long stragglerTimeoutMs) {
-    var request = new LogProtocol.StateRequest(knownHead.index(), /* requestsMerge= */ false);
+    var request = new MetadataProtocol.StateRequest(knownHead.index(), /* requestsMerge= */ false);
     return QuorumCall.callNodes(
             environment.loop(),
             nodeNames,
             nodeName ->
-                LogProtocol.callNode(
+                MetadataProtocol.callNode(
                     environment,
                     nodeName,
-                    LogProtocol.GET_STATE,
+                    MetadataProtocol.GET_STATE,
                     request,
-                    LogProtocol.REQUEST_TIMEOUT_MS),
+                    MetadataProtocol.REQUEST_TIMEOUT_MS),
             states -> isSufficient.test(new StatePoll(knownHead, states, Map.of())),
             stragglerTimeoutMs)
         .thenApply(call -> new StatePoll(knownHead, call.getResponses(), call.getProblems()));
@@ -43,14 +43,14 @@ record StatePoll(
 
   LogHead getNewestHead() {
     return states.values().stream()
-        .map(LogProtocol.NodeState::newerHead)
+        .map(MetadataProtocol.NodeState::newerHead)
         .filter(Objects::nonNull)
         .max(Comparator.comparingLong(LogHead::index))
         .orElse(knownHead);
   }
 
   /** Stores the newest head in replica. */
-  CompletableFuture<LogReplica.View> learnNewestHead(LogReplica replica, String ownName) {
+  CompletableFuture<MetadataReplica.View> learnNewestHead(MetadataReplica replica, String ownName) {
     LogHead head = getNewestHead();
     return replica.learnHead(
         head,
@@ -84,6 +84,6 @@ record StatePoll(
           }
         });
     problemsByVoter.keySet().retainAll(voters);
-    return LogProtocol.createNoQuorumError(problemsByVoter);
+    return MetadataProtocol.createNoQuorumError(problemsByVoter);
   }
 }

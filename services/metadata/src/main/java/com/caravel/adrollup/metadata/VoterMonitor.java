@@ -21,12 +21,12 @@ final class VoterMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(VoterMonitor.class);
 
   private final NodeEnvironment environment;
-  private final LogReplica replica;
-  private final LogClient client;
+  private final MetadataReplica replica;
+  private final MetadataClient client;
   private final Map<String, Long> failureStartTimesMs = new HashMap<>();
   private volatile boolean joined;
 
-  VoterMonitor(NodeEnvironment environment, LogReplica replica, LogClient client) {
+  VoterMonitor(NodeEnvironment environment, MetadataReplica replica, MetadataClient client) {
     this.environment = environment;
     this.replica = replica;
     this.client = client;

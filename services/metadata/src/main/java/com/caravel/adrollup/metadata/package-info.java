@@ -10,7 +10,7 @@
  *   <li>{@link MetadataLog} reads through the quorum, and sends each {@link Change} to one voter.
  *   <li>That voter's {@link Proposer} batches changes into an entry, and runs a {@link PaxosRound}
  *       with the {@link Acceptor}s.
- *   <li>Every central node's {@link LogReplica} stores the newest head that it has learned.
+ *   <li>Every central node's {@link MetadataReplica} stores the newest head that it has learned.
  *   <li>{@link VoterMonitor}, {@link Compactor} and {@link DocumentImporter} submit the changes
  *       that maintain the log.
  * </ul>

@@ -35,7 +35,7 @@ class DocumentImportTest {
       }
       nodeNames.remove("central-" + random.nextInt(4, 10));
       nodeNames.forEach(cluster::startNode);
-      List<LogReplica.View> views = new ArrayList<>();
+      List<MetadataReplica.View> views = new ArrayList<>();
       for (int step = 0; step < 40; step++) {
         String nodeName = nodeNames.get(random.nextInt(nodeNames.size()));
         if (random.nextBoolean()) {
@@ -49,7 +49,7 @@ class DocumentImportTest {
       cluster.simulation.runFor(20_000);
       views.add(cluster.readCommitted("central-1"));
 
-      for (LogReplica.View view : views) {
+      for (MetadataReplica.View view : views) {
         assertThat(view.documents().listIds(KIND))
             .as("seed=%d", seed)
             .hasSize(20)

@@ -45,7 +45,7 @@ final class LogCluster {
   }
 
   List<String> listNodes() {
-    return LogProtocol.listCentralNodes(getTopology());
+    return MetadataProtocol.listCentralNodes(getTopology());
   }
 
   /** Starts all stopped nodes, and waits until they would be ready. */
@@ -91,7 +91,7 @@ final class LogCluster {
     return processesByNode.get(nodeName).environment();
   }
 
-  LogReplica.View readCommitted(String nodeName) {
+  MetadataReplica.View readCommitted(String nodeName) {
     return simulation.await(getLog(nodeName).readCommitted());
   }
 

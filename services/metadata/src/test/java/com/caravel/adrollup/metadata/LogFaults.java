@@ -154,11 +154,11 @@ final class LogFaults {
     List<String> replicas = topology.getShardOfNode(nodeName).replicas();
     boolean isVoter = log.getView().head().listVotersAndCandidates(topology).contains(nodeName);
     var _ =
-        LogProtocol.callNode(
+        MetadataProtocol.callNode(
                 cluster.getEnvironment(nodeName),
                 nodeName,
-                LogProtocol.GET_STATE,
-                new LogProtocol.StateRequest(0, false),
+                MetadataProtocol.GET_STATE,
+                new MetadataProtocol.StateRequest(0, false),
                 1_000)
             .thenAccept(
                 state -> {

@@ -96,7 +96,7 @@ class LogModelTest {
       cluster.simulation.runFor(1_000);
     }
     for (String nodeName : cluster.listNodes()) {
-      LogReplica.View view = cluster.readCommitted(nodeName);
+      MetadataReplica.View view = cluster.readCommitted(nodeName);
       checkRead(view, expectedEntries.size(), confirmedVersionsByName);
       assertThat(cluster.readContents(nodeName, KIND)).hasSameSizeAs(expectedEntries);
       assertThat(view.head().voters())
@@ -153,7 +153,7 @@ class LogModelTest {
                 });
   }
 
-  private void appendEntry(MetadataLog log, LogReplica.View view, Revision entry) {
+  private void appendEntry(MetadataLog log, MetadataReplica.View view, Revision entry) {
     var _ =
         log.writeRevisions(view.head().index(), List.of(KIND, LogHead.TOPOLOGY), List.of(entry))
             .thenAccept(
@@ -219,7 +219,7 @@ class LogModelTest {
   }
 
   private void checkRead(
-      LogReplica.View view, int minEntryCount, Map<String, Long> minVersionsByName) {
+      MetadataReplica.View view, int minEntryCount, Map<String, Long> minVersionsByName) {
     List<DocumentId> entries = view.documents().listIds(KIND);
     checkPrefix(entries);
     checkCondition(

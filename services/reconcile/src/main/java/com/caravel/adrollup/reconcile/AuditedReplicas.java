@@ -22,7 +22,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 
 /**
@@ -152,8 +151,7 @@ final class AuditedReplicas {
   private <Q, R> Map<String, R> callReplicas(
       List<String> replicas, Endpoint<Q, R> endpoint, Message<Q> request) {
     Map<String, R> responses = new ConcurrentSkipListMap<>();
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (String replica : replicas) {
+try (ExecutorService executor = client.environment().threads().createPerTaskExecutor("audit-call")) { for (String replica : replicas) {
         executor.execute(
             () ->
                 callReplica(replica, endpoint, request)

@@ -39,7 +39,7 @@ record ChangedHourComparison(ReplicaClient client) {
       if (samples.findSharedHours().getOrDefault(peer, Set.of()).containsAll(hourStartsMs)) {
         return true;
       }
-      Thread.sleep(SAMPLE_INTERVAL_MS);
+      client.environment().threads().sleep(SAMPLE_INTERVAL_MS);
     }
     return false;
   }

@@ -51,7 +51,7 @@ record ExpiredDayComparison(
         recordFinalResult(result, /* timedOut= */ shouldRepeat);
         return;
       }
-      Thread.sleep(ReconcileProtocol.POLL_INTERVAL_MS);
+      environment.threads().sleep(ReconcileProtocol.POLL_INTERVAL_MS);
     }
   }
 

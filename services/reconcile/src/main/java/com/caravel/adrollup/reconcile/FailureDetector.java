@@ -8,8 +8,6 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Distinguishes a paused or unreachable central node from a slow request, by pings that the node
@@ -40,9 +38,7 @@ final class FailureDetector {
    */
   <T> T awaitResponse(String nodeName, CompletableFuture<T> response, long silenceTimeoutMs)
       throws InterruptedException {
-    CountDownLatch completed = new CountDownLatch(1);
-    var _ = response.whenComplete((_, _) -> completed.countDown());
-    while (!completed.await(PING_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
+    while (!environment.threads().awaitCompletion(response, PING_INTERVAL_MS)) {
       if (measureSilenceMs(nodeName) >= silenceTimeoutMs) {
         throw ServiceException.unavailable(
             "node_unresponsive",

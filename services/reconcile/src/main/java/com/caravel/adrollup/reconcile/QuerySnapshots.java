@@ -25,7 +25,7 @@ public record QuerySnapshots(QueryService queries, QueryAttempt attempt, boolean
       ReportQuery query, List<ReconciledView.QueryCheck> checks) {
     return SnapshotOperation.runTask(
         getLoop(),
-        Thread.ofVirtual().name("statement-query")::start,
+        task -> getLoop().getThreads().startThread("statement-query", task),
         () -> {
           for (ReconciledView.QueryCheck check : checks) {
             check.checkQuery(query, this);

@@ -11,6 +11,7 @@ import com.caravel.adrollup.reconcile.repeats.RepeatFinder;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.Threads;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -22,9 +23,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,12 +38,6 @@ import org.slf4j.LoggerFactory;
 public final class Reconciler implements AutoCloseable {
   public static final TimeRange ALL_TIME = new TimeRange(0, Long.MAX_VALUE);
 
-  /**
-   * Statements wait for these threads, also during a scheduled run, so their priority is normal.
-   */
-  public static final ThreadFactory THREAD_FACTORY =
-      Thread.ofPlatform().daemon().name("reconcile").factory();
-
   private static final Logger LOGGER = LoggerFactory.getLogger(Reconciler.class);
   private static final String DOCUMENT_KIND = "reconciliation";
   private static final long PUBLISH_INTERVAL_MS = 5_000;
@@ -52,7 +48,11 @@ public final class Reconciler implements AutoCloseable {
   private final DocumentStore documents;
   private final FailureDetector detector;
   private final ReplicaReconciler replicaReconciler;
-  private final CountDownLatch closed = new CountDownLatch(1);
+  private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
+
+  /** Held while a run starts, and while its status is published. */
+  private final Lock statusLock = new ReentrantLock(/* fair= */ true);
+
   private volatile @Nullable RunState localRun;
   private volatile @Nullable RunStatus lastFinishedRun;
   private volatile long lastSuccessTimeMs;
@@ -69,17 +69,26 @@ public final class Reconciler implements AutoCloseable {
             environment, replica, detector, new RepairRecords(environment, documents));
   }
 
+  /**
+   * Statements wait for these threads, also during a scheduled run, so their priority is normal.
+   */
+  public static ThreadFactory createThreadFactory(Threads threads) {
+    return threads.createFactory("reconcile", Threads.Kind.COMPUTING);
+  }
+
   /** Starts the schedules. The node that starts a scheduled run also searches for repeats. */
   public void start(RepeatFinder repeats) {
-    Thread.ofVirtual()
-        .name("reconcile-schedule")
-        .start(
+    environment
+        .threads()
+        .startThread(
+            "reconcile-schedule",
             () ->
                 runPeriodically(
                     ReconcileSettings.RECONCILE_INTERVAL, () -> runScheduledWork(repeats)));
-    Thread.ofVirtual()
-        .name("scrub-schedule")
-        .start(
+    environment
+        .threads()
+        .startThread(
+            "scrub-schedule",
             () ->
                 runPeriodically(
                     ReconcileSettings.SCRUB_INTERVAL,
@@ -90,21 +99,35 @@ public final class Reconciler implements AutoCloseable {
   }
 
   /** Starts a run, unless this node is coordinating one, in which case it returns null. */
-  public synchronized @Nullable RunStatus startRun(TimeRange range, RunKind kind)
+  public @Nullable RunStatus startRun(TimeRange range, RunKind kind)
       throws IOException, InterruptedException {
-    RunState current = localRun;
-    if (current != null && current.getStatus().finishedAt() == null) {
-      return null;
+    RunState run;
+    statusLock.lockInterruptibly();
+    try {
+      RunState current = localRun;
+      if (current != null && current.getStatus().finishedAt() == null) {
+        return null;
+      }
+      run = new RunState(environment);
+      publishStatus(run);
+      localRun = run;
+    } finally {
+      statusLock.unlock();
     }
-    RunState run = new RunState(environment);
-    publishStatus(run);
-    localRun = run;
     var client = new ReplicaClient(environment, detector, kind.getSilenceTimeoutMs());
-    Thread worker =
-        THREAD_FACTORY.newThread(
-            new ReconciliationRun(client, replica, documents, run, range, kind)::reconcileRange);
-    worker.start();
-    Thread.ofVirtual().name("reconcile-status").start(() -> publishUntilFinished(worker));
+    var reconciliation = new ReconciliationRun(client, replica, documents, run, range, kind);
+    CompletableFuture<Boolean> finished = new CompletableFuture<>();
+    createThreadFactory(environment.threads())
+        .newThread(
+            () -> {
+              try {
+                reconciliation.reconcileRange();
+              } finally {
+                finished.complete(true);
+              }
+            })
+        .start();
+    environment.threads().startThread("reconcile-status", () -> publishUntilFinished(finished));
     return run.getStatus();
   }
 
@@ -156,7 +179,7 @@ public final class Reconciler implements AutoCloseable {
 
   @Override
   public void close() {
-    closed.countDown();
+    closed.complete(true);
     replicaReconciler.close();
   }
 
@@ -214,12 +237,13 @@ public final class Reconciler implements AutoCloseable {
   private void runPeriodically(Setting<Duration> interval, Callable<?> action) {
     // A short first delay lets a node that restarts often still do the work.
     long maxDelayMs = Duration.ofHours(1).toMillis();
-    while (closed.getCount() > 0) {
+    while (!closed.isDone()) {
       try {
         long delayMs = Math.clamp(environment.settings().getMillis(interval), 1_000L, maxDelayMs);
         maxDelayMs = Long.MAX_VALUE;
-        if (!closed.await(
-            delayMs + environment.random().nextLong(delayMs / 10), TimeUnit.MILLISECONDS)) {
+        if (!environment
+            .threads()
+            .awaitCompletion(closed, delayMs + environment.random().nextLong(delayMs / 10))) {
           action.call();
         }
       } catch (Exception e) {
@@ -228,11 +252,11 @@ public final class Reconciler implements AutoCloseable {
     }
   }
 
-  private void publishUntilFinished(Thread worker) {
+  private void publishUntilFinished(CompletableFuture<?> run) {
     boolean finished = false;
-    while (!finished && closed.getCount() > 0) {
+    while (!finished && !closed.isDone()) {
       try {
-        finished = worker.join(Duration.ofMillis(PUBLISH_INTERVAL_MS));
+        finished = environment.threads().awaitCompletion(run, PUBLISH_INTERVAL_MS);
         publishStatus(Objects.requireNonNull(localRun));
       } catch (IOException | InterruptedException | ServiceException e) {
         LOGGER.warn("Cannot publish the reconciliation status: {}", e.toString());
@@ -240,11 +264,16 @@ public final class Reconciler implements AutoCloseable {
     }
   }
 
-  private synchronized void publishStatus(RunState run) throws IOException, InterruptedException {
-    RunStatus status = run.getStatus();
-    recordOutcome(status);
-    publishedVersion = Math.max(publishedVersion + 1, status.updatedAt().epochMs());
-    documents.putDocument(
-        DOCUMENT_KIND, environment.nodeName(), publishedVersion, Json.toBytes(status));
+  private void publishStatus(RunState run) throws IOException, InterruptedException {
+    statusLock.lockInterruptibly();
+    try {
+      RunStatus status = run.getStatus();
+      recordOutcome(status);
+      publishedVersion = Math.max(publishedVersion + 1, status.updatedAt().epochMs());
+      documents.putDocument(
+          DOCUMENT_KIND, environment.nodeName(), publishedVersion, Json.toBytes(status));
+    } finally {
+      statusLock.unlock();
+    }
   }
 }

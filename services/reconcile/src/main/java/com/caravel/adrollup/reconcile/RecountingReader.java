@@ -173,7 +173,7 @@ final class RecountingReader implements ReconciledView.Reader {
         }
         deadlineMs += AUDIT_TIMEOUT_MS;
       }
-      Thread.sleep(AUDIT_POLL_INTERVAL_MS);
+      client.environment().threads().sleep(AUDIT_POLL_INTERVAL_MS);
     }
   }
 

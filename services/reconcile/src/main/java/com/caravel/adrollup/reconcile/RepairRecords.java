@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -36,6 +38,7 @@ public final class RepairRecords {
 
   private final NodeEnvironment environment;
   private final DocumentStore documents;
+  private final Lock writeLock = new ReentrantLock(/* fair= */ true);
 
   public RepairRecords(NodeEnvironment environment, DocumentStore documents) {
     this.environment = environment;
@@ -83,17 +86,21 @@ public final class RepairRecords {
    * Runs fold, which may add rows to the given days. The days are recorded first, so no crash can
    * leave such rows without a record.
    */
-  public synchronized FoldResult recordFold(
-      List<Long> dayStartsMs, Supplier<CompletableFuture<FoldResult>> fold)
+  public FoldResult recordFold(List<Long> dayStartsMs, Supplier<CompletableFuture<FoldResult>> fold)
       throws IOException, InterruptedException {
-    Document started = writeRepairs(List.of(), wasOpen -> wasOpen, dayStartsMs);
-    FoldResult result = Futures.await(fold.get());
-    if (hasAddedRows(result)) {
-      addRepairs(dayStartsMs);
-    } else {
-      writeDocument(new Document(FORMAT_VERSION, started.repairsByDay(), List.of()));
+    writeLock.lockInterruptibly();
+    try {
+      Document started = writeRepairs(List.of(), wasOpen -> wasOpen, dayStartsMs);
+      FoldResult result = Futures.await(fold.get());
+      if (hasAddedRows(result)) {
+        addRepairs(dayStartsMs);
+      } else {
+        writeDocument(new Document(FORMAT_VERSION, started.repairsByDay(), List.of()));
+      }
+      return result;
+    } finally {
+      writeLock.unlock();
     }
-    return result;
   }
 
   static boolean hasAddedRows(FoldResult result) {
@@ -103,38 +110,49 @@ public final class RepairRecords {
   /**
    * Closes this replica's open repairs of the days that meet condition, and an interrupted fold.
    */
-  synchronized void closeRepairs(LongPredicate condition) throws IOException, InterruptedException {
-    Document document = readDocument(environment.nodeName());
-    List<Long> days =
-        document.repairsByDay().entrySet().stream()
-            .filter(entry -> entry.getValue().open() && condition.test(entry.getKey()))
-            .map(Map.Entry::getKey)
-            .toList();
-    if (!days.isEmpty() || !document.foldingDays().isEmpty()) {
-      writeRepairs(days, _ -> false, List.of());
+  void closeRepairs(LongPredicate condition) throws IOException, InterruptedException {
+    writeLock.lockInterruptibly();
+    try {
+      Document document = readDocument(environment.nodeName());
+      List<Long> days =
+          document.repairsByDay().entrySet().stream()
+              .filter(entry -> entry.getValue().open() && condition.test(entry.getKey()))
+              .map(Map.Entry::getKey)
+              .toList();
+      if (!days.isEmpty() || !document.foldingDays().isEmpty()) {
+        writeRepairs(days, _ -> false, List.of());
+      }
+    } finally {
+      writeLock.unlock();
     }
   }
 
   /** Gives new tokens to dayStartsMs, and to the days of the previous document's fold. */
-  private synchronized Document writeRepairs(
+  private Document writeRepairs(
       List<Long> dayStartsMs, Predicate<Boolean> isOpen, List<Long> foldingDays)
       throws IOException, InterruptedException {
-    // A node with a new disk must copy its own document first.
-    var _ = documents.listLocally(DOCUMENT_KIND, environment.nodeName());
-    Document previous = readDocument(environment.nodeName());
-    Map<Long, DayRepair> repairs = new TreeMap<>(previous.repairsByDay());
-    for (long day : Stream.concat(previous.foldingDays().stream(), dayStartsMs.stream()).toList()) {
-      DayRepair repair = repairs.get(day);
-      boolean wasOpen = repair != null && repair.open();
-      repairs.put(
-          day,
-          new DayRepair(
-              environment.random().nextLong(),
-              dayStartsMs.contains(day) ? isOpen.test(wasOpen) : wasOpen));
+    writeLock.lockInterruptibly();
+    try {
+      // A node with a new disk must copy its own document first.
+      var _ = documents.listLocally(DOCUMENT_KIND, environment.nodeName());
+      Document previous = readDocument(environment.nodeName());
+      Map<Long, DayRepair> repairs = new TreeMap<>(previous.repairsByDay());
+      for (long day :
+          Stream.concat(previous.foldingDays().stream(), dayStartsMs.stream()).toList()) {
+        DayRepair repair = repairs.get(day);
+        boolean wasOpen = repair != null && repair.open();
+        repairs.put(
+            day,
+            new DayRepair(
+                environment.random().nextLong(),
+                dayStartsMs.contains(day) ? isOpen.test(wasOpen) : wasOpen));
+      }
+      Document document = new Document(FORMAT_VERSION, repairs, foldingDays);
+      writeDocument(document);
+      return document;
+    } finally {
+      writeLock.unlock();
     }
-    Document document = new Document(FORMAT_VERSION, repairs, foldingDays);
-    writeDocument(document);
-    return document;
   }
 
   private void writeDocument(Document document) throws IOException, InterruptedException {

@@ -34,7 +34,7 @@ record ReplicaClient(NodeEnvironment environment, FailureDetector detector, long
             || waitedMs >= ReconcileProtocol.TIMEOUT_MS) {
           throw e;
         }
-        Thread.sleep(ReconcileProtocol.POLL_INTERVAL_MS);
+        environment.threads().sleep(ReconcileProtocol.POLL_INTERVAL_MS);
       }
     }
   }
@@ -53,7 +53,7 @@ record ReplicaClient(NodeEnvironment environment, FailureDetector detector, long
         if (status.finished()) {
           return status;
         }
-        Thread.sleep(delayMs);
+        environment.threads().sleep(delayMs);
       }
     } catch (ServiceException | CompletionException e) {
       return status.withFailure(String.valueOf(e.getMessage()));

@@ -25,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +42,9 @@ final class ReplicaReconciler implements AutoCloseable {
   private final TaskQueue audits;
 
   /** Its queue has at most two requests of each central node. */
-  private final ExecutorService lookupExecutor =
-      Executors.newSingleThreadExecutor(Reconciler.THREAD_FACTORY);
+  private final ExecutorService lookupExecutor;
 
-  private final ExecutorService recountExecutor =
-      Executors.newSingleThreadExecutor(Reconciler.THREAD_FACTORY);
+  private final ExecutorService recountExecutor;
 
   private final AtomicLong repairToken;
   private volatile VerifiedContents verified;
@@ -60,6 +59,9 @@ final class ReplicaReconciler implements AutoCloseable {
     this.replica = replica;
     this.detector = detector;
     this.repairs = repairs;
+    ThreadFactory threads = Reconciler.createThreadFactory(environment.threads());
+    lookupExecutor = Executors.newSingleThreadExecutor(threads);
+    recountExecutor = Executors.newSingleThreadExecutor(threads);
     repairToken = new AtomicLong(environment.random().nextLong());
     passes = new TaskQueue(environment.loop());
     audits = new TaskQueue(environment.loop());

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +44,7 @@ final class RunState {
 
   /** Blocks until task has run for each of arguments. */
   <T> void runInParallel(List<T> arguments, Task<T> task) {
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (ExecutorService executor = environment.threads().createPerTaskExecutor("reconcile-call")) {
       for (T argument : arguments) {
         executor.execute(() -> runTask(task, argument));
       }

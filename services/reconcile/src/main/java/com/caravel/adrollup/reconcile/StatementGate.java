@@ -232,7 +232,7 @@ public final class StatementGate {
       } else if (hasExpired) {
         throw Completeness.createPositionError(missing);
       }
-      Thread.sleep(WATERMARK_POLL_INTERVAL_MS);
+      environment.threads().sleep(WATERMARK_POLL_INTERVAL_MS);
     }
   }
 

@@ -21,7 +21,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -114,7 +113,7 @@ final class SumAudit {
 
   /** Fetches the sums of batches, in ranges that lie wholly in or outside each of boundaries. */
   private void fetchSiteSums(Coverage batches, List<Coverage> boundaries) {
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (ExecutorService executor = environment.threads().createPerTaskExecutor("audit-sums")) {
       logs.assignBatches(batches)
           .forEach(
               (siteNode, assigned) ->

@@ -20,13 +20,13 @@ final class TaskQueue implements AutoCloseable {
     void run(TaskState state) throws IOException, InterruptedException;
   }
 
-  private final ExecutorService executor =
-      Executors.newSingleThreadExecutor(Reconciler.THREAD_FACTORY);
+  private final ExecutorService executor;
   private final Map<Long, TaskState> statesById = new LinkedHashMap<>();
   private final EventLoop loop;
 
   TaskQueue(EventLoop loop) {
     this.loop = loop;
+    executor = Executors.newSingleThreadExecutor(Reconciler.createThreadFactory(loop.getThreads()));
   }
 
   /** Returns the status of taskId. Queues task first if taskId is new. */

@@ -2,6 +2,7 @@ package com.caravel.adrollup.reconcile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.transport.Threads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +19,7 @@ class StatementProgressTest {
   @EnabledOnOs(OS.LINUX)
   void reconciliationHasThePriorityOfTheRequestThatWaitsForIt() throws Exception {
     FutureTask<String> niceValue = new FutureTask<>(StatementProgressTest::readNiceValue);
-    Reconciler.THREAD_FACTORY.newThread(niceValue).start();
+    Reconciler.createThreadFactory(Threads.SYSTEM).newThread(niceValue).start();
 
     assertThat(niceValue.get()).isEqualTo(readNiceValue());
   }

@@ -2,6 +2,7 @@ package com.caravel.adrollup.simulation;
 
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Threads;
 import com.caravel.adrollup.transport.Timer;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.ArrayDeque;
@@ -35,6 +36,7 @@ final class SimulatedProcess implements EventLoop {
   private final Queue<Runnable> readyTasks = new ArrayDeque<>();
   private final Runnable taskListener;
   private final Map<WorkerPool, double[]> workerIdleTimesMsByPool = new EnumMap<>(WorkerPool.class);
+  
   private TaskCosts costs = TaskCosts.NONE;
   private double loopIdleTimeMs;
   private boolean awaitingLoop;
@@ -111,6 +113,13 @@ final class SimulatedProcess implements EventLoop {
       scheduler.schedule(0, () -> haltListener.accept(cause));
     }
   }
+
+  @Override
+  public Threads getThreads() {
+    return new SimulatedThreads(this);
+  }
+
+  
 
   boolean isAlive() {
     return alive;

@@ -31,7 +31,8 @@ final class OpenVoidTrimmer {
       return;
     }
     ControlClient client = new ControlClient(executor.getDirectory());
-    String response = client.sendRequest(ApiRequest.of("GET", PATH), UnbilledGuard.REQUEST_TIMEOUT);
+    String response =
+        client.sendRequest(ApiRequest.of("GET", PATH), ControlClient.DELETION_CHECK_TIMEOUT);
     for (JsonNode openVoid : Json.MAPPER.readTree(response).path("open_voids")) {
       long fromMs = Instant.parse(openVoid.at("/selection/from").asText()).toEpochMilli();
       // No event has a negative time.
@@ -43,7 +44,7 @@ final class OpenVoidTrimmer {
                         .createObjectNode()
                         .put("from", Instant.ofEpochMilli(floorMs).toString()))
                 .asIdempotent(),
-            UnbilledGuard.REQUEST_TIMEOUT);
+            ControlClient.DELETION_CHECK_TIMEOUT);
       }
     }
     executor

@@ -1,10 +1,10 @@
 package com.caravel.adrollup.cli.backup;
 
+import com.caravel.adrollup.billing.DeletionGate;
 import com.caravel.adrollup.billing.StatementRow;
 import com.caravel.adrollup.billing.UnbilledAmounts;
 import com.caravel.adrollup.cli.topology.ChangeExecutor;
 import com.caravel.adrollup.cli.topology.ControlClient;
-import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.control.change.PurgeAdvertiser;
 import com.caravel.adrollup.control.change.RaiseRetentionFloors;
@@ -13,28 +13,20 @@ import com.caravel.adrollup.control.change.UpdateSettings;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
-import com.caravel.adrollup.reconcile.StatementGate;
 import com.caravel.adrollup.store.Grain;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /**
- * Keeps a retention command from deleting amounts that a chain of statements has yet to bill.
- *
- * <p>A deletion has two topology versions: a <em>fence</em>, with which the sites reject the
- * affected events and the ledger rejects statements, and the deletion itself. The check precedes
- * each. The first keeps a command that will be refused from disturbing senders, and the second sees
- * every event that can be deleted.
+ * Signs the versions of a purge or an expiry, which the central nodes check; see {@link
+ * DeletionGate}. It asks for the same check before the fence, so that a command that will be
+ * refused does not disturb senders.
  */
 final class UnbilledGuard {
-  private static final String REMEDY = "or pass --discard-unbilled";
-  private static final String PATH = "/v1/unbilled?";
-  static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(5);
 
   @Option(
       names = "--discard-unbilled",
@@ -46,7 +38,7 @@ final class UnbilledGuard {
     executeDeletion(
         executor,
         new PurgeAdvertiser(advertiser, !discardUnbilled),
-        "advertiser=" + advertiser,
+        new DeletionGate.Deletion(advertiser, null, null),
         settings ->
             RetentionSettings.removeId(
                 settings, RetentionSettings.PURGING_ADVERTISERS, advertiser));
@@ -55,16 +47,13 @@ final class UnbilledGuard {
   /** Takes dates such as 2026-01-31. A null floor stays as it is. */
   void raiseFloors(ChangeExecutor executor, @Nullable String rawFloor, @Nullable String rollupFloor)
       throws IOException, InterruptedException {
-    String parameters = rawFloor == null ? "" : "raw_before=" + rawFloor;
-    if (rollupFloor != null) {
-      parameters += (parameters.isEmpty() ? "" : "&") + "before=" + rollupFloor;
-    }
+
     // An interrupted command may have published its floors.
     OpenVoidTrimmer.trimVoids(executor);
     executeDeletion(
         executor,
         new RaiseRetentionFloors(rawFloor, rollupFloor, !discardUnbilled),
-        parameters,
+        new DeletionGate.Deletion(null, parseFloor(rawFloor), parseFloor(rollupFloor)),
         RaiseRetentionFloors::removeFence);
     OpenVoidTrimmer.trimVoids(executor);
   }
@@ -80,7 +69,8 @@ final class UnbilledGuard {
     long floorMs = targetMs;
     while (floorMs > currentMs && !discardUnbilled) {
       String date = RollingWindow.formatFloor(floorMs);
-      UnbilledAmounts.Exposure exposure = fetchExposure(executor, "before=" + date);
+      UnbilledAmounts.Exposure exposure =
+          fetchExposure(executor, new DeletionGate.Deletion(null, null, parseFloor(date)));
       long limitMs = floorMs - 1;
       if (!exposure.rows().isEmpty()) {
         for (StatementRow row : exposure.rows()) {
@@ -90,7 +80,8 @@ final class UnbilledGuard {
             "Amounts from %s on wait for the next statement%n", RollingWindow.formatFloor(limitMs));
       } else {
         if (!floorParameter.equals("before")) {
-          exposure = fetchExposure(executor, floorParameter + "=" + date);
+          exposure =
+              fetchExposure(executor, new DeletionGate.Deletion(null, parseFloor(date), null));
         }
         if (exposure.obstacles().isEmpty()) {
           break;
@@ -129,13 +120,22 @@ final class UnbilledGuard {
   private void executeDeletion(
       ChangeExecutor executor,
       TopologyChange change,
-      String parameters,
+      DeletionGate.Deletion deletion,
       UnaryOperator<Settings> removeFence)
       throws IOException, InterruptedException {
     System.out.println(
         "If this command is interrupted, run it again: until then, sites may reject the affected events");
     try {
-      executor.executeCheckedChange(change, () -> checkDeletion(executor, parameters));
+      executor.setDiscardUnbilled(discardUnbilled);
+      executor.executeCheckedChange(
+          change,
+          (current, successor) -> {
+            if (!discardUnbilled
+                && DeletionGate.Deletion.listBetween(current.settings(), successor.settings())
+                    .isEmpty()) {
+              checkBeforeFence(executor, deletion);
+            }
+          });
     } catch (IOException | RuntimeException failure) {
       removeFenceAfterFailure(executor, removeFence);
       throw failure;
@@ -144,51 +144,32 @@ final class UnbilledGuard {
     removeFence(executor, removeFence);
   }
 
-  private void checkDeletion(ChangeExecutor executor, String parameters)
+  private static void checkBeforeFence(ChangeExecutor executor, DeletionGate.Deletion deletion)
       throws InterruptedException {
-    if (discardUnbilled) {
-      return;
-    }
-    UnbilledAmounts.Exposure exposure;
     try {
-      exposure = fetchExposure(executor, parameters);
+      String refusal = deletion.findRefusal(fetchExposure(executor, deletion));
+      if (refusal != null) {
+        throw ControlClient.createUnbilledError(refusal);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    if (!exposure.rows().isEmpty()) {
-      StatementRow first = exposure.rows().getFirst();
-      throw new IllegalArgumentException(
-          "This would delete amounts that no statement bills, such as cost_micros=%s of advertiser=%d from %s. GET %s lists all %d rows. Create the next statement first, %s"
-              .formatted(
-                  first.costMicros(),
-                  first.advertiser(),
-                  first.periodFrom(),
-                  PATH + parameters,
-                  exposure.rows().size(),
-                  REMEDY));
-    } else if (!exposure.obstacles().isEmpty()) {
-      throw new IllegalArgumentException(exposure.obstacles().getFirst().detail() + ", " + REMEDY);
-    }
   }
 
-  private static UnbilledAmounts.Exposure fetchExposure(ChangeExecutor executor, String parameters)
+  private static UnbilledAmounts.Exposure fetchExposure(
+      ChangeExecutor executor, DeletionGate.Deletion deletion)
       throws IOException, InterruptedException {
-    ControlClient client = new ControlClient(executor.getDirectory());
-    long deadlineNanos = System.nanoTime() + REQUEST_TIMEOUT.toNanos();
-    while (true) {
-      try {
-        return Json.MAPPER.readValue(
-            client.sendRequest(ApiRequest.of("GET", PATH + parameters), REQUEST_TIMEOUT),
-            UnbilledAmounts.Exposure.class);
-      } catch (ApiException e) {
-        // With this code, the search for re-stamped copies continues in the background.
-        if (!e.getCode().equals(StatementGate.NOT_RECONCILED)
-            || System.nanoTime() - deadlineNanos > 0) {
-          throw e;
-        }
-        System.err.println(e.getMessage());
-        Thread.sleep(Duration.ofSeconds(1));
-      }
-    }
+    return Json.MAPPER.readValue(
+        new ControlClient(executor.getDirectory())
+            .sendDeletionCheck(ApiRequest.of("GET", deletion.formatRequestPath())),
+        UnbilledAmounts.Exposure.class);
+  }
+
+  private static @Nullable Long parseFloor(@Nullable String date) {
+    return date == null || date.isEmpty()
+        ? null
+        : Settings.DEFAULTS
+            .with(RetentionSettings.RAW_FLOOR.key(), date)
+            .get(RetentionSettings.RAW_FLOOR);
   }
 }

@@ -34,7 +34,7 @@ public final class ChangeExecutor {
 
   /** A condition of a change. It throws an unchecked exception to end the change. */
   public interface Precondition {
-    void checkCluster() throws InterruptedException;
+    void checkSuccessor(Topology current, Topology successor) throws InterruptedException;
   }
 
   private final ClusterDirectory directory;
@@ -43,6 +43,7 @@ public final class ChangeExecutor {
   private final Instant deadline;
   private final boolean skipVote;
   private final Set<NodeSpec> startedNodes = new HashSet<>();
+  private boolean discardUnbilled;
   private long provisionedVersion;
   private String lastDescription = "";
 
@@ -80,6 +81,11 @@ public final class ChangeExecutor {
     executeSteps(change, List.of(), precondition);
   }
 
+  /** Makes the central nodes publish later deletions without their check of unbilled amounts. */
+  public void setDiscardUnbilled(boolean discardUnbilled) {
+    this.discardUnbilled = discardUnbilled;
+  }
+
   public ChangeExecutor withoutTimeout() {
     return new ChangeExecutor(directory, provisioner, null, skipVote);
   }
@@ -87,7 +93,7 @@ public final class ChangeExecutor {
   /** Returns once change is done. Starts newNodes as soon as they are in the topology. */
   void executeChange(TopologyChange change, List<NodeSpec> newNodes)
       throws IOException, InterruptedException {
-    executeSteps(change, newNodes, () -> {});
+    executeSteps(change, newNodes, (_, _) -> {});
   }
 
   private void executeSteps(
@@ -172,7 +178,7 @@ public final class ChangeExecutor {
     Topology lastPublished = directory.readTopology();
     if (observation.topology().version() < lastPublished.version()) {
       // The node that published it may have lost its disk before another node fetched it.
-      client.publishTopology(lastPublished, skipVote);
+      client.publishTopology(lastPublished, skipVote, /* discardUnbilled= */ true);
       throw new IOException(
           "The central node had topology version=%d, which is older than %s"
               .formatted(observation.topology().version(), directory.getTopologyFile()));
@@ -191,9 +197,9 @@ public final class ChangeExecutor {
     switch (step) {
       case Step.Publish(Topology successor, String description) -> {
         TopologyRules.checkZonesKept(observation.topology(), successor);
-        precondition.checkCluster();
+        precondition.checkSuccessor(observation.topology(), successor);
         provisioner.prepareTopology(observation.topology(), successor);
-        client.publishTopology(directory.signTopology(successor), skipVote);
+        client.publishTopology(directory.signTopology(successor), skipVote, discardUnbilled);
         printProgress("%s (version %d)".formatted(description, successor.version()));
       }
       case Step.Wait(String description) -> {

@@ -1,13 +1,16 @@
 package com.caravel.adrollup.cli.topology;
 
+import com.caravel.adrollup.billing.DeletionGate;
 import com.caravel.adrollup.cli.connection.OperatorConnections;
 import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.model.Build;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.reconcile.StatementGate;
 import com.caravel.adrollup.server.health.ClusterStatus;
 import com.caravel.adrollup.server.health.NodeStatus;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
@@ -21,6 +24,8 @@ import java.util.stream.Stream;
 
 /** Calls a cluster's central nodes, with the operator's keys. */
 public record ControlClient(ClusterDirectory directory) {
+  public static final Duration DELETION_CHECK_TIMEOUT = Duration.ofMinutes(5);
+
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
 
@@ -48,16 +53,50 @@ public record ControlClient(ClusterDirectory directory) {
     return cluster.nodes().stream().flatMap(member -> Stream.ofNullable(member.status())).toList();
   }
 
-  void publishTopology(Topology signed, boolean skipVote) throws IOException, InterruptedException {
+  void publishTopology(Topology signed, boolean skipVote, boolean discardUnbilled)
+      throws IOException, InterruptedException {
     String path =
         "%s?%s=%s"
-            .formatted(
-                TopologyFeature.TOPOLOGY_PATH, TopologyFeature.SKIP_VOTE_PARAMETER, skipVote);
-    sendRequest(
+                .formatted(
+                    TopologyFeature.TOPOLOGY_PATH, TopologyFeature.SKIP_VOTE_PARAMETER, skipVote)
+            + (discardUnbilled ? "&" + TopologyFeature.DISCARD_UNBILLED_PARAMETER + "=true" : "");
+    ApiRequest request =
         ApiRequest.of("PUT", path)
             .withBody("application/json", Json.toBytes(signed))
-            .asIdempotent());
+            .asIdempotent();
+    boolean deletes =
+        !DeletionGate.Deletion.listBetween(directory.readTopology().settings(), signed.settings())
+            .isEmpty();
+    var _ = deletes ? sendDeletionCheck(request) : sendRequest(request);
     storeTopology(signed);
+  }
+
+  /**
+   * Sends a request that assesses a deletion, which can take minutes. Returns the response body.
+   */
+  public String sendDeletionCheck(ApiRequest request) throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + DELETION_CHECK_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        return sendRequest(request, DELETION_CHECK_TIMEOUT);
+      } catch (ApiException e) {
+        if (e.getCode().equals(DeletionGate.UNBILLED_AMOUNTS)) {
+          throw createUnbilledError(e.getDetail());
+        }
+        // With this code, the search for re-stamped copies continues in the background.
+        if (!e.getCode().equals(StatementGate.NOT_RECONCILED)
+            || System.nanoTime() - deadlineNanos > 0) {
+          throw e;
+        }
+        System.err.println(e.getMessage());
+        Thread.sleep(Duration.ofSeconds(1));
+      }
+    }
+  }
+
+  /** Returns the error of a refused deletion; see {@link DeletionGate.Deletion#findRefusal}. */
+  public static IllegalArgumentException createUnbilledError(String refusal) {
+    return new IllegalArgumentException(refusal + ", or pass --discard-unbilled");
   }
 
   private void storeTopology(Topology published) throws IOException {

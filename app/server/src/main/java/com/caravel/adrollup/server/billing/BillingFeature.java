@@ -1,8 +1,15 @@
 package com.caravel.adrollup.server.billing;
 
-import com.caravel.adrollup.billing.SavedTotalsReader;
+import com.caravel.adrollup.billing.BilledCurrencies;
+import com.caravel.adrollup.billing.BillingServices;
+import com.caravel.adrollup.billing.BillingSettings;
+import com.caravel.adrollup.billing.DeletionGate;
+import com.caravel.adrollup.control.TopologyService;
+import com.caravel.adrollup.export.raw.RawEventService;
 import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.metadata.Ledger;
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
+import com.caravel.adrollup.metadata.catalog.CurrencyHistory;
 import com.caravel.adrollup.mirror.Mirror;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -20,7 +27,6 @@ import com.caravel.adrollup.reconcile.RunKind;
 import com.caravel.adrollup.reconcile.RunStatus;
 import com.caravel.adrollup.reconcile.StatementGate;
 import com.caravel.adrollup.reconcile.repeats.RepeatFinder;
-import com.caravel.adrollup.reconcile.repeats.SearchLimits;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.http.Exchange;
@@ -30,14 +36,15 @@ import com.caravel.adrollup.server.query.QueryRoutes;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Adds reconciliation to central nodes, and the sums of its log audit to site nodes. */
+/** Adds reconciliation, statements and open voids to central nodes, and the sums of the log audit to site nodes. */
 public final class BillingFeature implements Feature {
   private static final long RETRY_AFTER_MS = 2_000;
 
   @Override
   public List<Setting<?>> getSettings() {
-    return ReconcileSettings.ALL;
+    return Stream.concat(ReconcileSettings.ALL.stream(), BillingSettings.ALL.stream()).toList();
   }
 
   @Override
@@ -47,20 +54,45 @@ public final class BillingFeature implements Feature {
       return;
     }
     NodeEnvironment environment = node.getEnvironment();
-    Replica replica = node.getComponent(Replica.class);
     DocumentStore documents = node.getComponent(DocumentStore.class);
-    Reconciler reconciler = new Reconciler(environment, replica, documents);
-    RepeatFinder repeats =
-        new RepeatFinder(
-            environment, node.getComponent(QueryService.class), documents, SearchLimits.DEFAULT);
-    node.addComponent(RepeatFinder.class, repeats);
-    node.addResource(repeats);
-    OpenVoids openVoids = new OpenVoids(environment, documents);
-    node.addComponent(OpenVoids.class, openVoids);
-    new CorrectionRoutes(repeats, openVoids, node.getComponent(AdvertiserCatalog.class))
+    AdvertiserCatalog catalog = node.getComponent(AdvertiserCatalog.class);
+    QueryService queries = node.getComponent(QueryService.class);
+    TopologyService topologyService = node.getComponent(TopologyService.class);
+    RawEventService rawEvents = node.getComponent(RawEventService.class);
+    BillingServices services =
+        BillingServices.startServices(
+            node.getComponent(Replica.class),
+            node.getComponent(Mirror.class).getDiskRegistry(),
+            queries,
+            topologyService,
+            documents,
+            catalog,
+            rawEvents::countConflicts);
+    node.addResource(services);
+    node.addComponent(RepeatFinder.class, services.repeats());
+    node.addComponent(OpenVoids.class, services.openVoids());
+    node.addComponent(StatementGate.class, services.gate());
+    node.addComponent(DeletionGate.class, services.deletions());
+    node.getComponent(CurrencyHistory.class)
+        .setReader(new BilledCurrencies(documents, new Ledger(documents)));
+    new CorrectionRoutes(services.repeats(), services.openVoids(), catalog)
         .addRoutes(node.getRouter());
-    reconciler.start(repeats);
-    node.addResource(reconciler);
+    new StatementRoutes(
+            services.statements(),
+            services.store(),
+            services.unbilled(),
+            services.deletions(),
+            documents,
+            environment)
+        .addRoutes(node.getRouter());
+    addReconciliation(node, services.reconciler());
+    OpenVoidApplier applier =
+        new OpenVoidApplier(environment, services.openVoids(), topologyService, queries, rawEvents);
+    node.addResource(applier);
+    applier.start();
+  }
+
+  private static void addReconciliation(NodeContext node, Reconciler reconciler) {
     node.getRouter()
         .addRoute(
             "POST", "/v1/reconciliation", Scope.ADMIN, exchange -> startRun(exchange, reconciler));
@@ -84,14 +116,6 @@ public final class BillingFeature implements Feature {
                     reconciler.getLastSuccessTimeMs() / 1000.0);
               }
             });
-    StatementGate gate =
-        new StatementGate(
-            environment,
-            reconciler,
-            node.getComponent(QueryService.class),
-            node.getComponent(Mirror.class).getDiskRegistry());
-    node.addComponent(StatementGate.class, gate);
-    new SavedTotalsReader(node.getComponent(QueryService.class)).registerOperation();
   }
 
   private static void startRun(Exchange exchange, Reconciler reconciler)

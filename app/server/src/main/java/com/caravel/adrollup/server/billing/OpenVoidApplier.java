@@ -31,10 +31,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,7 +56,7 @@ final class OpenVoidApplier implements AutoCloseable {
   private final TopologyService topologyService;
   private final QueryService queries;
   private final RawEventService rawEvents;
-  private final CountDownLatch closed = new CountDownLatch(1);
+  private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   OpenVoidApplier(
       NodeEnvironment environment,
@@ -73,22 +72,22 @@ final class OpenVoidApplier implements AutoCloseable {
   }
 
   void start() {
-    Thread.ofVirtual().name("open-voids").start(this::runPeriodically);
+    environment.threads().startThread("open-voids", this::runPeriodically);
   }
 
   @Override
   public void close() {
-    closed.countDown();
+    closed.complete(true);
   }
 
   private void runPeriodically() {
     long durationMs = 0;
-    while (closed.getCount() > 0) {
+    while (!closed.isDone()) {
       try {
         long intervalMs = environment.settings().getMillis(ReconcileSettings.OPEN_VOID_INTERVAL);
         long delayMs = Math.max(Math.max(intervalMs, MIN_DELAY_MS), DELAY_FACTOR * durationMs);
         durationMs = 0;
-        if (!closed.await(delayMs, TimeUnit.MILLISECONDS)) {
+        if (!environment.threads().awaitCompletion(closed, delayMs)) {
           durationMs = applyVoids();
         }
       } catch (Exception e) {
@@ -197,7 +196,7 @@ final class OpenVoidApplier implements AutoCloseable {
           voids.size(),
           openVoid.id());
       request.put("cursor", page.nextCursor());
-    } while (page.nextCursor() != null && closed.getCount() > 0);
+    } while (page.nextCursor() != null && !closed.isDone());
   }
 
   /** Returns how many of voids the first of siteNodes that answers has saved. */

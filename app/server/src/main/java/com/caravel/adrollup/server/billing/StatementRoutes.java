@@ -1,20 +1,16 @@
 package com.caravel.adrollup.server.billing;
 
 import com.caravel.adrollup.backup.DocumentCopies;
-import com.caravel.adrollup.billing.PendingCorrections;
-import com.caravel.adrollup.billing.RetentionFloors;
+import com.caravel.adrollup.billing.DeletionGate;
 import com.caravel.adrollup.billing.Statement;
 import com.caravel.adrollup.billing.StatementPeriod;
 import com.caravel.adrollup.billing.StatementRequest;
 import com.caravel.adrollup.billing.StatementService;
 import com.caravel.adrollup.billing.StatementStore;
 import com.caravel.adrollup.billing.UnbilledAmounts;
-import com.caravel.adrollup.control.TopologyService;
 import com.caravel.adrollup.metadata.DocumentStore;
-import com.caravel.adrollup.model.coverage.LogPosition;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.query.RequestValue;
-import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.time.Zone;
 import com.caravel.adrollup.server.auth.Principal;
 import com.caravel.adrollup.server.auth.Scope;
@@ -23,8 +19,6 @@ import com.caravel.adrollup.server.http.Router;
 import com.caravel.adrollup.server.query.QueryRoutes;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +28,8 @@ record StatementRoutes(
     StatementService statements,
     StatementStore store,
     UnbilledAmounts unbilled,
-    PendingCorrections corrections,
+    DeletionGate deletions,
     DocumentStore documents,
-    TopologyService topology,
     NodeEnvironment environment) {
   void addRoutes(Router router) {
     router.addRoute("POST", "/v1/statements", Scope.BILLING, this::createStatement);
@@ -107,28 +100,12 @@ record StatementRoutes(
 
   private void sendUnbilled(Exchange exchange) throws IOException, InterruptedException {
     exchange.checkQueryParameters("advertiser", "before", "raw_before");
-    Long advertiser = readAdvertiser(exchange);
-    Optional<Long> rollupFloorMs = readTimeMs(exchange, "before");
-    Optional<Long> rawFloorMs = readTimeMs(exchange, "raw_before");
-    RetentionFloors floors =
-        rollupFloorMs.isEmpty() && rawFloorMs.isEmpty()
-            ? RetentionFloors.DELETE_ALL
-            : new RetentionFloors(
-                rawFloorMs.orElse(RetentionSettings.NO_FLOOR),
-                rollupFloorMs.orElse(RetentionSettings.NO_FLOOR));
-    CompletenessRequirement requirement =
-        new CompletenessRequirement(
-            false,
-            false,
-            null,
-            LogPosition.of(exchange.awaitResult(topology.observeCluster()).collectAcknowledged()));
-    UnbilledAmounts.Exposure exposure = unbilled.assessDeletion(advertiser, floors, requirement);
-    List<UnbilledAmounts.Obstacle> obstacles = new ArrayList<>(exposure.obstacles());
-    if (rawFloorMs.isPresent()) {
-      obstacles.addAll(corrections.listObstacles(rawFloorMs.get(), requirement));
-    }
-    exchange.sendJson(
-        200, new UnbilledAmounts.Exposure(exposure.rows(), exposure.affectedUntil(), obstacles));
+    var deletion =
+        new DeletionGate.Deletion(
+            readAdvertiser(exchange),
+            readTimeMs(exchange, "raw_before").orElse(null),
+            readTimeMs(exchange, "before").orElse(null));
+    exchange.sendJson(200, deletions.assessDeletion(deletion));
   }
 
   private static CompletenessRequirement readRequirement(Exchange exchange) {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.topology;
 
+import com.caravel.adrollup.billing.DeletionGate;
 import com.caravel.adrollup.control.TopologyService;
 import com.caravel.adrollup.metadata.MetadataLog;
 import com.caravel.adrollup.mirror.Mirror;
@@ -14,6 +15,7 @@ import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +26,7 @@ public final class TopologyFeature implements Feature {
   public static final String TOPOLOGY_PATH = "/v1/topology";
   public static final String OBSERVATION_PATH = "/v1/topology/observation";
   public static final String SKIP_VOTE_PARAMETER = "skip_vote";
+  public static final String DISCARD_UNBILLED_PARAMETER = "discard_unbilled";
 
   /** The name of the status section that holds a {@link RetiredStatus}. */
   public static final String RETIRED_SECTION = "retired_groups";
@@ -69,7 +72,10 @@ public final class TopologyFeature implements Feature {
             exchange -> exchange.sendJson(200, exchange.awaitResult(service.observeCluster())));
     node.getRouter()
         .addRoute(
-            "PUT", TOPOLOGY_PATH, Scope.ADMIN, exchange -> publishTopology(exchange, service));
+            "PUT",
+            TOPOLOGY_PATH,
+            Scope.ADMIN,
+            exchange -> publishTopology(exchange, node, service));
     node.getRouter()
         .addRoute(
             "GET", "/v1/watermark", Scope.BILLING, exchange -> sendWatermark(exchange, service));
@@ -84,21 +90,32 @@ public final class TopologyFeature implements Feature {
     return new RetiredStatus(countsByGroup);
   }
 
-  private static void publishTopology(Exchange exchange, TopologyService service)
+  private static void publishTopology(Exchange exchange, NodeContext node, TopologyService service)
       throws IOException, InterruptedException {
-    exchange.checkQueryParameters(SKIP_VOTE_PARAMETER);
-    String skipVote =
-        Objects.requireNonNullElse(exchange.getQueryParameter(SKIP_VOTE_PARAMETER), "false");
-    if (!skipVote.equals("true") && !skipVote.equals("false")) {
-      throw ServiceException.invalidRequest(
-          "invalid_parameter",
-          "%s=%s is neither true nor false".formatted(SKIP_VOTE_PARAMETER, skipVote));
-    }
+    exchange.checkQueryParameters(SKIP_VOTE_PARAMETER, DISCARD_UNBILLED_PARAMETER);
+    boolean skipVote = readFlag(exchange, SKIP_VOTE_PARAMETER);
+    boolean discardUnbilled = readFlag(exchange, DISCARD_UNBILLED_PARAMETER);
     Topology candidate = exchange.readJson(Topology.class);
     exchange.addAuditDetail("version", candidate.version());
-    exchange.addAuditDetail(SKIP_VOTE_PARAMETER, skipVote);
-    exchange.sendJson(
-        200, Futures.await(service.publishTopology(candidate, Boolean.parseBoolean(skipVote))));
+    exchange.addAuditDetail(SKIP_VOTE_PARAMETER, Boolean.toString(skipVote));
+    NodeEnvironment environment = node.getEnvironment();
+    if (discardUnbilled) {
+      exchange.addAuditDetail(DISCARD_UNBILLED_PARAMETER, true);
+    } else if (!DeletionGate.Deletion.listBetween(environment.settings(), candidate.settings())
+        .isEmpty()) {
+      environment.topologyStore().verifySignature(candidate);
+      node.getComponent(DeletionGate.class).checkSuccessor(candidate);
+    }
+    exchange.sendJson(200, Futures.await(service.publishTopology(candidate, skipVote)));
+  }
+
+  private static boolean readFlag(Exchange exchange, String name) {
+    String value = Objects.requireNonNullElse(exchange.getQueryParameter(name), "false");
+    if (!value.equals("true") && !value.equals("false")) {
+      throw ServiceException.invalidRequest(
+          "invalid_parameter", "%s=%s is neither true nor false".formatted(name, value));
+    }
+    return Boolean.parseBoolean(value);
   }
 
   private static void sendWatermark(Exchange exchange, TopologyService service)

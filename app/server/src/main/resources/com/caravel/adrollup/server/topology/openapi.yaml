@@ -12,6 +12,12 @@ paths:
           in: query
           description: Publishes without the vote, for when two of the three voting nodes are lost.
           schema: {type: boolean, default: false}
+        - name: discard_unbilled
+          in: query
+          description: >-
+            Skips the check of a version that purges or expires events. Otherwise such a version must
+            follow its fence, and gets 409 `unbilled_amounts` if it would delete amounts that are not billed.
+          schema: {type: boolean, default: false}
       requestBody:
         required: true
         content:

@@ -37,7 +37,7 @@ public sealed interface Step {
      * Returns a step that names the site groups which can still add events under an older topology
      * than that of observation, or null if there are none.
      */
-    static @Nullable Wait createUnlessFenced(
+    public static @Nullable Wait createUnlessFenced(
         ClusterObservation observation, String expectedAction) {
       Topology topology = observation.topology();
       return createUnlessAll(

@@ -37,7 +37,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 
@@ -104,11 +103,13 @@ public final class RepeatFinder implements AutoCloseable {
    */
   Repeats findCopies(RepeatRequest request, Set<HourDigest> checkedHours, boolean awaitsSearch)
       throws InterruptedException {
+    var search = runInBackground(() -> searchChangedHours(request));
+    if (!awaitsSearch && !environment.threads().awaitCompletion(search, WAIT_MS)) {
+      throw createSearchingError();
+    }
     List<SearchedHours.Hour> hours;
     try {
-      var search = runInBackground(() -> searchChangedHours(request));
-      hours =
-          Futures.await(awaitsSearch ? search : search.orTimeout(WAIT_MS, TimeUnit.MILLISECONDS));
+      hours = Futures.await(search);
     } catch (CompletionException e) {
       throw e.getCause() instanceof TimeoutException ? createSearchingError() : e;
     }
@@ -335,7 +336,9 @@ public final class RepeatFinder implements AutoCloseable {
 
   private <T> CompletableFuture<T> runInBackground(Callable<T> task) {
     return SnapshotOperation.runTask(
-        environment.loop(), Thread.ofVirtual().name("repeat-search")::start, task);
+        environment.loop(),
+        runnable -> environment.threads().startThread("repeat-search", runnable),
+        task);
   }
 
   private static ServiceException createSearchingError() {

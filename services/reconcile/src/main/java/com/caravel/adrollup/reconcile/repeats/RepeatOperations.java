@@ -86,12 +86,12 @@ final class RepeatOperations implements AutoCloseable {
   final SnapshotOperation<FindPairs, Occurrences> pairs;
   final SnapshotOperation<FetchEvents, Events> events;
 
-  private final ExecutorService executor =
-      Executors.newSingleThreadExecutor(Reconciler.THREAD_FACTORY);
+  private final ExecutorService executor;
   private final ConversionIndex index;
 
   RepeatOperations(EventLoop loop, QueryService queries, ConversionIndex index) {
     this.index = index;
+    executor = Executors.newSingleThreadExecutor(Reconciler.createThreadFactory(loop.getThreads()));
     digests =
         new SnapshotOperation<>(
             "repeat_digests", ReadDigests.class, Digests.class, loop, executor, this::readDigests);

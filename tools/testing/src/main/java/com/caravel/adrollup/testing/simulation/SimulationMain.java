@@ -2,6 +2,7 @@ package com.caravel.adrollup.testing.simulation;
 
 import com.caravel.adrollup.testing.simulation.SimulationRun.Result;
 import com.caravel.adrollup.testing.simulation.topology.OpenDayRun;
+import com.caravel.adrollup.testing.simulation.billing.BillingRun;
 import com.caravel.adrollup.testing.simulation.topology.ServingRun;
 import com.caravel.adrollup.testing.simulation.topology.SiteLossRun;
 import com.caravel.adrollup.testing.simulation.topology.TierRun;
@@ -76,6 +77,12 @@ public final class SimulationMain implements Callable<Integer> {
           "Builds serving tables of open days under steady traffic, and splits shards, purges and expires rows. Overrides --serving.")
   boolean servesOpenDays;
 
+  @Option(
+      names = "--billing",
+      description =
+          "Creates statements, expires a day, reconciles and backs up. Overrides the other modes.")
+  boolean bills;
+
   private final AtomicLong startedCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
   private long passedCount;
@@ -122,7 +129,9 @@ public final class SimulationMain implements Callable<Integer> {
   }
 
   private Result runSeed(long seed) {
-    if (losesSite) {
+    if (bills) {
+      return BillingRun.runSeed(seed).result();
+    } else if (losesSite) {
       return SiteLossRun.runSeed(seed);
     } else if (damagesFiles) {
       return DamageRun.runSeed(seed);

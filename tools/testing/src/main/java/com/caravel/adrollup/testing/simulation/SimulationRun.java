@@ -81,8 +81,13 @@ public final class SimulationRun {
 
   /** Creates the cluster and starts its nodes. */
   public SimulationRun(long seed, Topology topology) {
+    this(seed, topology, (_, _) -> {});
+  }
+
+  /** Creates a cluster whose nodes also run extension. */
+  public SimulationRun(long seed, Topology topology, SimulatedNode.Extension extension) {
     simulation = new Simulation(seed, topology);
-    cluster = new SimulatedCluster(simulation);
+    cluster = new SimulatedCluster(simulation, extension);
     ingestClient = new IngestClient(cluster, history);
     queryClient = new QueryClient(cluster, history);
     injector =

@@ -15,6 +15,7 @@ public final class InvariantViolation extends AssertionError {
     ANSWER,
     REFUSAL,
     SITE_LOSS,
+    BILLING,
     CONVERGENCE
   }
 

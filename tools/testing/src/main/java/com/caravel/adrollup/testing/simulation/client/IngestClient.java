@@ -55,6 +55,14 @@ public final class IngestClient {
         : sendEvents(node, log, source.drawBatch(simulation.getTimeMs()));
   }
 
+  /** Works like {@link #sendNewBatch}, with the caller's events. */
+  public CompletableFuture<Long> sendBatch(SimulatedNode node, List<Event> events) {
+    SiteLog log = node.getLog();
+    return log == null
+        ? CompletableFuture.failedFuture(new IOException("Connection refused"))
+        : sendEvents(node, log, events);
+  }
+
   /** Sends some of the events whose request has failed or timed out to a random site node. */
   public void retryEvents() {
     SimulatedNode node = cluster.pickRandom(cluster.getNodes(NodeRole.SITE));

@@ -47,7 +47,7 @@ public final class CentralProcess {
                     }));
   }
 
-  Mirror getMirror() {
+  public Mirror getMirror() {
     return mirror;
   }
 

@@ -20,6 +20,7 @@ public final class SimulatedCluster {
   private static final int MAX_RESTART_DELAY_MS = 2_000;
 
   private final Simulation simulation;
+  private final SimulatedNode.Extension extension;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<Consumer<SimulatedNode>> taskListeners = new ArrayList<>();
   private final Set<String> centralNodeNames = new TreeSet<>();
@@ -28,6 +29,11 @@ public final class SimulatedCluster {
   private Topology topology;
 
   public SimulatedCluster(Simulation simulation) {
+    this(simulation, (_, _) -> {});
+  }
+
+  public SimulatedCluster(Simulation simulation, SimulatedNode.Extension extension) {
+    this.extension = extension;
     this.simulation = simulation;
     topology = simulation.getTopology();
     topology.nodes().forEach(node -> registerNode(simulation.getMachine(node.name())));
@@ -110,7 +116,7 @@ public final class SimulatedCluster {
   }
 
   private SimulatedNode registerNode(SimulatedMachine machine) {
-    SimulatedNode node = new SimulatedNode(machine, topology, archive);
+    SimulatedNode node = new SimulatedNode(machine, topology, archive, extension);
     nodes.add(node);
     machine.setHaltListener(cause -> handleHalt(node, cause));
     machine.setTaskListener(

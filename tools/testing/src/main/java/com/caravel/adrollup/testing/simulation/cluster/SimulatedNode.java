@@ -17,7 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine of a simulated cluster, and the production components of its current process. */
 public final class SimulatedNode {
+  /** Starts further components in each process. */
+  public interface Extension {
+    void startComponents(SimulatedNode node, ObjectStorage storage) throws IOException;
+  }
+
   private final SimulatedMachine machine;
+  private final Extension extension;
   private final ObjectStorage archive;
   private final NodeRole role;
   private final String replicaSet;
@@ -27,6 +33,7 @@ public final class SimulatedNode {
   private @Nullable SiteLog log;
   private @Nullable CentralProcess central;
   private @Nullable TopologyService topologyService;
+  private @Nullable MetadataLog metadataLog;
   private boolean damaged;
   private boolean restartedIntact;
   private long lastDamageTimeMs;
@@ -35,7 +42,9 @@ public final class SimulatedNode {
   private boolean replaced;
   private boolean hadClockError;
 
-  SimulatedNode(SimulatedMachine machine, Topology topology, ObjectStorage archive) {
+  SimulatedNode(
+      SimulatedMachine machine, Topology topology, ObjectStorage archive, Extension extension) {
+    this.extension = extension;
     this.machine = machine;
     this.archive = archive;
     String name = machine.getNodeName();
@@ -73,23 +82,23 @@ public final class SimulatedNode {
               }
             });
     restartedIntact = machine.getDisk().listCorruptFiles().isEmpty();
-    if (role == NodeRole.SITE) {
-      log = new SiteLog(environment);
-      var _ = log.start();
-    } else {
-      MetadataLog metadataLog;
-      try {
-        metadataLog = new MetadataLog(environment, () -> {});
-      } catch (IOException | UncheckedIOException e) {
-        machine.kill();
-        return;
-      }
-      metadataLog.start();
-      central = new CentralProcess(environment, archive);
-      topologyService =
-          new TopologyService(environment, central.getMirror().getDiskRegistry(), metadataLog);
-      environment.loop().haltOnFailure(topologyService.start());
-    }
+    try { if (role == NodeRole.SITE) { log = new SiteLog(environment); var _ = log.start(); } else { startCentralComponents(environment); }
+ extension.startComponents(this, archive);
+ } catch (IOException | UncheckedIOException e) { machine.kill(); }
+  }
+
+  private void startCentralComponents(NodeEnvironment started) throws IOException {
+    metadataLog = new MetadataLog(started, () -> {});
+    metadataLog.start();
+    central = new CentralProcess(started, archive);
+    topologyService =
+        new TopologyService(started, central.getMirror().getDiskRegistry(), metadataLog);
+    started.loop().haltOnFailure(topologyService.start());
+  }
+
+  /** Returns null unless this is a running central node. */
+  public @Nullable MetadataLog getMetadataLog() {
+    return machine.isRunning() ? metadataLog : null;
   }
 
   public String getName() {

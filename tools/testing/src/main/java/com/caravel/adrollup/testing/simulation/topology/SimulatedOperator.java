@@ -4,12 +4,16 @@ import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.TopologyService;
 import com.caravel.adrollup.control.change.Step;
 import com.caravel.adrollup.control.change.TopologyChange;
+import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
+import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
+import com.caravel.adrollup.transport.Futures;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out one topology change. Each step starts afresh at a random central node, without
@@ -18,12 +22,23 @@ import java.util.concurrent.CompletableFuture;
 public final class SimulatedOperator {
   private static final int MAX_STEP_INTERVAL_MS = 1_500;
 
+  /**
+   * Sends a version to a node. A conflict with another code than {@code topology_conflict} ends the
+   * change.
+   */
+  public interface Publisher {
+    CompletableFuture<?> publishTopology(SimulatedNode node, Topology candidate);
+  }
+
   private final SimulatedCluster cluster;
+  private final @Nullable Publisher publisher;
   private final TopologyChange change;
   private final CompletableFuture<String> outcome = new CompletableFuture<>();
   private String lastDescription = "";
 
-  private SimulatedOperator(SimulatedCluster cluster, TopologyChange change) {
+  private SimulatedOperator(
+      SimulatedCluster cluster, TopologyChange change, @Nullable Publisher publisher) {
+    this.publisher = publisher;
     this.cluster = cluster;
     this.change = change;
   }
@@ -31,7 +46,13 @@ public final class SimulatedOperator {
   /** Starts change. The result is its last message, or the error with which it was refused. */
   public static CompletableFuture<String> startChange(
       SimulatedCluster cluster, TopologyChange change) {
-    SimulatedOperator operator = new SimulatedOperator(cluster, change);
+    return startChange(cluster, change, null);
+  }
+
+  /** Starts a change whose versions pass through publisher, unless that is null. */
+  public static CompletableFuture<String> startChange(
+      SimulatedCluster cluster, TopologyChange change, @Nullable Publisher publisher) {
+    SimulatedOperator operator = new SimulatedOperator(cluster, change, publisher);
     operator.runStep();
     return operator.outcome;
   }
@@ -44,8 +65,8 @@ public final class SimulatedOperator {
     simulation
         .getScheduler()
         .schedule(simulation.getRandom().nextInt(MAX_STEP_INTERVAL_MS), this::runStep);
-    TopologyService service =
-        cluster.pickRandom(cluster.getNodes(NodeRole.CENTRAL)).getTopologyService();
+    SimulatedNode node = cluster.pickRandom(cluster.getNodes(NodeRole.CENTRAL));
+    TopologyService service = node.getTopologyService();
     if (service != null) {
       Topology lastPublished = cluster.getTopology();
       // Planning is a task of its own, so that no future captures an unexpected exception.
@@ -56,12 +77,16 @@ public final class SimulatedOperator {
                   observation ->
                       simulation
                           .getScheduler()
-                          .schedule(0, () -> executeStep(service, observation, lastPublished)));
+                          .schedule(
+                              0, () -> executeStep(node, service, observation, lastPublished)));
     }
   }
 
   private void executeStep(
-      TopologyService service, ClusterObservation observation, Topology lastPublished) {
+      SimulatedNode node,
+      TopologyService service,
+      ClusterObservation observation,
+      Topology lastPublished) {
     if (outcome.isDone()) {
       return;
     } else if (observation.topology().version() < lastPublished.version()) {
@@ -73,11 +98,26 @@ public final class SimulatedOperator {
       Step step = change.planStep(observation);
       addTrace("at version %d: %s".formatted(observation.topology().version(), step.description()));
       if (step instanceof Step.Publish publication) {
-        var _ = service.publishTopology(publication.successor(), false);
+        var _ =
+            publisher == null
+                ? service.publishTopology(publication.successor(), false)
+                : publisher
+                    .publishTopology(node, publication.successor())
+                    .whenComplete((_, failure) -> endIfRefused(failure));
       } else if (step instanceof Step.Done) {
         outcome.complete(step.description());
       }
     } catch (ServiceException refusal) {
+      addTrace("refused: " + refusal.getDetail());
+      outcome.completeExceptionally(refusal);
+    }
+  }
+
+  private void endIfRefused(@Nullable Throwable failure) {
+    if (failure != null
+        && Futures.unwrap(failure) instanceof ServiceException refusal
+        && refusal.getCategory() == ErrorCategory.CONFLICT
+        && !refusal.getCode().equals("topology_conflict")) {
       addTrace("refused: " + refusal.getDetail());
       outcome.completeExceptionally(refusal);
     }

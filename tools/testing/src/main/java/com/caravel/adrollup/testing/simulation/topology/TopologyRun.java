@@ -56,7 +56,7 @@ public final class TopologyRun {
     return topologyRun.runChanges(seed, configuration, topologyRun::drawChange);
   }
 
-  static RunConfiguration drawConfiguration(long seed) {
+  public static RunConfiguration drawConfiguration(long seed) {
     // That fault creates topology versions without publishing them.
     List<FaultType> faults =
         Stream.of(FaultType.values())
@@ -65,7 +65,7 @@ public final class TopologyRun {
     return RunConfiguration.draw(seed, faults);
   }
 
-  static SplitShard drawSplit(SimulatedCluster cluster, String name) {
+  public static SplitShard drawSplit(SimulatedCluster cluster, String name) {
     return new SplitShard(
         cluster.pickRandom(cluster.getTopology().shards()).id(),
         createNodes(name, NodeRole.CENTRAL, SplitShard.NEW_REPLICA_COUNT));

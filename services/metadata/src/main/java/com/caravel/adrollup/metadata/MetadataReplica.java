@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * A central node's durable copy of the log, and its acceptor's vote. The state is on disk, with
  * every segment that it refers to, before any component sees it. Event loop only, unless stated.
  */
-final class LogReplica {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LogReplica.class);
+final class MetadataReplica {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MetadataReplica.class);
   private static final StateFile<State> FILE = new StateFile<>("metadata/state", 1, State.class);
 
   /**
@@ -78,7 +78,7 @@ final class LogReplica {
   private volatile View view;
 
   /** Blocks. */
-  LogReplica(NodeEnvironment environment, SegmentStore segments) throws IOException {
+  MetadataReplica(NodeEnvironment environment, SegmentStore segments) throws IOException {
     this.environment = environment;
     this.segments = segments;
     updates = new SerialExecutor(environment.loop());
@@ -96,7 +96,7 @@ final class LogReplica {
     environment
         .rpc()
         .register(
-            LogProtocol.LEARN,
+            MetadataProtocol.LEARN,
             (caller, request) ->
                 learnHead(request.body(), caller.nodeName()).thenApply(_ -> Empty.MESSAGE));
   }
@@ -239,7 +239,7 @@ final class LogReplica {
   }
 
   private ServiceException createMissingSegmentError() {
-    return LogProtocol.createUnavailableError(
+    return MetadataProtocol.createUnavailableError(
         "node=%s has yet to copy a segment of the metadata log".formatted(environment.nodeName()));
   }
 

@@ -8,7 +8,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads and changes the log through a quorum of the voters. Event loop only. */
-final class LogClient {
+final class MetadataClient {
   private static final long SUBMIT_TIMEOUT_MS = 6_000;
   private static final long RETRY_DELAY_MS = 100;
 
@@ -16,13 +16,13 @@ final class LogClient {
   private static final int COPIES_PER_SUBMISSION = 2;
 
   private final NodeEnvironment environment;
-  private final LogReplica replica;
+  private final MetadataReplica replica;
   private final SegmentStore segments;
 
   /** A proposer that has failed this node's last change, perhaps because its disk is full. */
   private String failedProposer = "";
 
-  LogClient(NodeEnvironment environment, LogReplica replica, SegmentStore segments) {
+  MetadataClient(NodeEnvironment environment, MetadataReplica replica, SegmentStore segments) {
     this.environment = environment;
     this.replica = replica;
     this.segments = segments;
@@ -32,12 +32,12 @@ final class LogClient {
    * Returns a view with every entry that was committed before this call. No entry that depends on a
    * topology older than this node's can be committed afterwards.
    */
-  CompletableFuture<LogReplica.View> readCommitted() {
+  CompletableFuture<MetadataReplica.View> readCommitted() {
     long topologyVersion = environment.topology().version();
     return pollVoters(0)
         .thenCompose(
             poll -> {
-              LogReplica.View view = replica.getView();
+              MetadataReplica.View view = replica.getView();
               long acceptedIndex = poll.getAcceptedIndex();
               if (isCurrent(view, poll, topologyVersion)) {
                 return CompletableFuture.completedFuture(view);
@@ -54,7 +54,7 @@ final class LogClient {
 
   /** Returns false if change conflicts. After a failure, it may be applied now or later. */
   CompletableFuture<Boolean> submitChange(Change change) {
-    return pollVoters(LogProtocol.STRAGGLER_TIMEOUT_MS)
+    return pollVoters(MetadataProtocol.STRAGGLER_TIMEOUT_MS)
         .thenCompose(poll -> sendChange(poll, change));
   }
 
@@ -78,7 +78,7 @@ final class LogClient {
 
   private <T> CompletableFuture<T> retryUntil(
       long deadlineMs, Callable<CompletableFuture<T>> operation) {
-    return LogProtocol.sleep(environment.loop(), RETRY_DELAY_MS)
+    return MetadataProtocol.sleep(environment.loop(), RETRY_DELAY_MS)
         .thenCompose(_ -> Futures.invokeSafely(operation))
         .exceptionallyCompose(
             failure ->
@@ -88,7 +88,7 @@ final class LogClient {
   }
 
   /** Returns whether poll proves that no entry after the head of view was committed before it. */
-  private boolean isCurrent(LogReplica.View view, StatePoll poll, long topologyVersion) {
+  private boolean isCurrent(MetadataReplica.View view, StatePoll poll, long topologyVersion) {
     return view.isComplete()
         && view.head().topologyVersion() >= topologyVersion
         && view.head().index() >= poll.getAcceptedIndex()
@@ -135,20 +135,20 @@ final class LogClient {
             .orElseThrow(() -> poll.createNoQuorumError(voters));
     long timeoutMs =
         SUBMIT_TIMEOUT_MS
-            + COPIES_PER_SUBMISSION * LogProtocol.computeTimeoutMs(change.listNewSegments());
-    return LogProtocol.callNode(
+            + COPIES_PER_SUBMISSION * MetadataProtocol.computeTimeoutMs(change.listNewSegments());
+    return MetadataProtocol.callNode(
             environment,
             proposer,
-            LogProtocol.SUBMIT,
-            new LogProtocol.SubmitRequest(change),
+            MetadataProtocol.SUBMIT,
+            new MetadataProtocol.SubmitRequest(change),
             timeoutMs)
         .handle(
             (outcome, failure) -> {
               failedProposer = failure == null ? "" : proposer;
               if (failure != null) {
                 throw Futures.unwrap(failure) instanceof ServiceException error
-                    ? LogProtocol.createUnavailableError(error.getDetail())
-                    : LogProtocol.createUnavailableError(
+                    ? MetadataProtocol.createUnavailableError(error.getDetail())
+                    : MetadataProtocol.createUnavailableError(
                         "node=%s did not confirm the change".formatted(proposer));
               }
               return outcome;

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of the metadata log. All requests are idempotent. */
-final class LogProtocol {
+final class MetadataProtocol {
   static final long REQUEST_TIMEOUT_MS = 2_000;
   static final long BLOCK_TIMEOUT_MS = 5_000;
   static final long RETRY_AFTER_MS = 1_000;
@@ -94,7 +94,7 @@ final class LogProtocol {
   static final Endpoint<SegmentId, Empty> VERIFY_SEGMENT =
       new Endpoint<>("metadata.verify_segment", SegmentId.class, Empty.class, Access.CENTRAL);
 
-  private LogProtocol() {}
+  private MetadataProtocol() {}
 
   static <Q, R> CompletableFuture<R> callNode(
       NodeEnvironment environment,

@@ -1,0 +1,122 @@
+package com.caravel.adrollup.testing.simulation.billing;
+
+import com.caravel.adrollup.billing.Statement;
+import com.caravel.adrollup.billing.StatementRow;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.testing.simulation.check.History;
+import com.caravel.adrollup.testing.simulation.check.InvariantViolation;
+import com.caravel.adrollup.testing.simulation.check.InvariantViolation.Invariant;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Draws events, and checks that statements bill each acknowledged one once, at its last amount.
+ * Every event has its own campaign, so a statement's rows show which events it bills.
+ */
+final class BillingModel {
+  private static final int MAX_BATCH_EVENTS = 4;
+  private static final long MAX_COST_MICROS = 1L << 40;
+
+  private final RandomGenerator random;
+  private final TimeRange range;
+
+  /** All revisions of each event in order, by campaign. */
+  private final List<List<Event>> revisionsByCampaign = new ArrayList<>();
+
+  BillingModel(RandomGenerator random, TimeRange range) {
+    this.random = random;
+    this.range = range;
+  }
+
+  /** Returns new events, repeats, price corrections and voids, at any time of the range. */
+  List<Event> drawBatch() {
+    return IntStream.rangeClosed(0, random.nextInt(MAX_BATCH_EVENTS))
+        .mapToObj(_ -> drawEvent())
+        .toList();
+  }
+
+  /** Throws unless statements, a chain that covers the range, bill each event as history has it. */
+  void checkStatements(List<Statement> statements, History history) {
+    Map<Long, List<BigInteger>> billedByCampaign = new HashMap<>();
+    for (Statement statement : statements) {
+      for (StatementRow row :
+          Stream.concat(statement.rows().stream(), statement.adjustments().stream()).toList()) {
+        billedByCampaign.merge(
+            row.campaign(),
+            List.of(row.clicks(), row.costMicros()),
+            (left, right) ->
+                List.of(
+                    left.getFirst().add(right.getFirst()), left.getLast().add(right.getLast())));
+      }
+    }
+    Map<Long, Integer> acknowledgedRevisions = new HashMap<>();
+    history.getSavedBatches().stream()
+        .flatMap(batch -> batch.events().stream())
+        .forEach(
+            event -> acknowledgedRevisions.merge(event.campaign(), event.revision(), Math::max));
+    for (List<Event> revisions : revisionsByCampaign) {
+      long campaign = revisions.getFirst().campaign();
+      Integer acknowledged = acknowledgedRevisions.get(campaign);
+      // A revision that was refused as expired may have been saved by an earlier attempt.
+      List<List<BigInteger>> expected =
+          new ArrayList<>(
+              revisions.stream()
+                  .skip(acknowledged == null ? 0 : acknowledged)
+                  .map(BillingModel::computeSums)
+                  .toList());
+      List<BigInteger> nothing = List.of(BigInteger.ZERO, BigInteger.ZERO);
+      if (acknowledged == null) {
+        expected.add(nothing);
+      }
+      List<BigInteger> billed = billedByCampaign.getOrDefault(campaign, nothing);
+      if (!expected.contains(billed)) {
+        throw new InvariantViolation(
+            Invariant.BILLING,
+            "The statements bill clicks and cost_micros=%s, expected one of %s, for %s"
+                .formatted(billed, expected, revisions.getLast()));
+      }
+    }
+  }
+
+  private Event drawEvent() {
+    if (revisionsByCampaign.isEmpty() || random.nextInt(3) > 0) {
+      int campaign = revisionsByCampaign.size();
+      Event event =
+          Event.builder(
+                  "event-" + campaign,
+                  random.nextLong(range.fromMs(), range.toMs()),
+                  EventType.CLICK,
+                  random.nextInt(1, 4))
+              .setCampaign(campaign)
+              .setPlacement("placement-" + campaign)
+              .setCostMicros(random.nextLong(1, MAX_COST_MICROS))
+              .build();
+      revisionsByCampaign.add(new ArrayList<>(List.of(event)));
+      return event;
+    }
+    List<Event> revisions = revisionsByCampaign.get(random.nextInt(revisionsByCampaign.size()));
+    if (random.nextBoolean()) {
+      revisions.add(
+          revisions.getLast().toBuilder()
+              .setRevision(revisions.size())
+              .setVoid(random.nextBoolean())
+              .setCostMicros(random.nextLong(1, MAX_COST_MICROS))
+              .build());
+    }
+    return revisions.getLast();
+  }
+
+  private static List<BigInteger> computeSums(Event event) {
+    return event.isVoid()
+        ? List.of(BigInteger.ZERO, BigInteger.ZERO)
+        : List.of(BigInteger.ONE, BigInteger.valueOf(event.costMicros()));
+  }
+}

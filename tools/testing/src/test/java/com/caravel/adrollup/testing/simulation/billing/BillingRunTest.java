@@ -1,0 +1,25 @@
+package com.caravel.adrollup.testing.simulation.billing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class BillingRunTest {
+  @Test
+  void billsEveryAcknowledgedAmountOnce() {
+    List<BillingRun.Summary> runs =
+        LongStream.of(1, 2, 4, 11).parallel().mapToObj(BillingRun::runSeed).toList();
+
+    
+    assertThat(runs).anyMatch(run -> run.statementsUnderFaults() > 2 && run.adjustmentCount() > 0);
+    assertThat(runs).anyMatch(run -> run.refusedDeletionCount() > 0);
+    assertThat(runs).anyMatch(BillingRun.Summary::expired);
+  }
+
+  @Test
+  void seedDeterminesTheOrderOfThreads() {
+    assertThat(BillingRun.runSeed(1)).isEqualTo(BillingRun.runSeed(1));
+  }
+}
