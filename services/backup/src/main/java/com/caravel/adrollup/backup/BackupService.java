@@ -1,6 +1,5 @@
 package com.caravel.adrollup.backup;
 
-import com.caravel.adrollup.replica.ReplicaProtocol.BackupState;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ErrorCategory;
@@ -9,6 +8,7 @@ import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.replica.ReplicaProtocol;
+import com.caravel.adrollup.replica.ReplicaProtocol.BackupState;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;

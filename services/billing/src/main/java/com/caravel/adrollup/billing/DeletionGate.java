@@ -9,14 +9,12 @@ import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.RetentionState;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.Futures;
 import java.io.IOException;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -69,10 +67,10 @@ public record DeletionGate(
         parameters.add("advertiser=" + advertiser);
       }
       if (rawFloorMs != null) {
-        parameters.add("raw_before=" + formatDate(rawFloorMs));
+        parameters.add("raw_before=" + RetentionSettings.formatFloor(rawFloorMs));
       }
       if (rollupFloorMs != null) {
-        parameters.add("before=" + formatDate(rollupFloorMs));
+        parameters.add("before=" + RetentionSettings.formatFloor(rollupFloorMs));
       }
       return parameters.toString();
     }
@@ -92,11 +90,10 @@ public record DeletionGate(
               exposure.rows().size());
     }
 
-    private boolean isFencedBy(Settings settings) {
+    private boolean isFencedBy(RetentionState state) {
       return advertiser != null
-          ? settings.get(RetentionSettings.PURGING_ADVERTISERS).contains(advertiser)
-          : settings.get(RetentionSettings.EXPIRY_IN_PROGRESS)
-              && settings.get(RetentionSettings.INGEST_FLOOR) >= getFloors().rawFloorMs();
+          ? state.purgingAdvertisers().contains(advertiser)
+          : state.hasExpiryFence(getFloors().rawFloorMs());
     }
 
     private RetentionFloors getFloors() {
@@ -110,10 +107,6 @@ public record DeletionGate(
     private static @Nullable Long findRaisedFloor(
         Settings current, Settings successor, Setting<Long> floor) {
       return successor.get(floor) > current.get(floor) ? successor.get(floor) : null;
-    }
-
-    private static LocalDate formatDate(long timeMs) {
-      return LocalDate.ofInstant(Instant.ofEpochMilli(timeMs), ZoneOffset.UTC);
     }
   }
 
@@ -137,7 +130,7 @@ public record DeletionGate(
     }
     for (Deletion deletion : Deletion.listBetween(current.settings(), candidate.settings())) {
       if (candidate.version() != current.version() + 1
-          || !deletion.isFencedBy(current.settings())) {
+          || !deletion.isFencedBy(RetentionState.read(current.settings()))) {
         throw TopologyRules.createConflict(
             "version=%d deletes events, but does not directly follow a version that fences them. Use 'adrollup retention'"
                 .formatted(candidate.version()));
@@ -159,9 +152,16 @@ public record DeletionGate(
         new CompletenessRequirement(
             false, false, null, LogPosition.of(observation.collectAcknowledged()));
     try {
- UnbilledAmounts.Exposure exposure = unbilled.assessDeletion(deletion.advertiser(), deletion.getFloors(), requirement);
- List<UnbilledAmounts.Obstacle> obstacles = new ArrayList<>(exposure.obstacles());
- if (deletion.rawFloorMs() != null) { obstacles.addAll(corrections.listObstacles(deletion.rawFloorMs(), requirement)); }
- return new UnbilledAmounts.Exposure(exposure.rows(), exposure.affectedUntil(), obstacles);
- } catch (ServiceException e) { throw RetentionFloors.convertFailure(e, observation.topology().settings(), unbilled.environment().settings()); } }
+      UnbilledAmounts.Exposure exposure =
+          unbilled.assessDeletion(deletion.advertiser(), deletion.getFloors(), requirement);
+      List<UnbilledAmounts.Obstacle> obstacles = new ArrayList<>(exposure.obstacles());
+      if (deletion.rawFloorMs() != null) {
+        obstacles.addAll(corrections.listObstacles(deletion.rawFloorMs(), requirement));
+      }
+      return new UnbilledAmounts.Exposure(exposure.rows(), exposure.affectedUntil(), obstacles);
+    } catch (ServiceException e) {
+      throw RetentionFloors.convertFailure(
+          e, observation.topology().settings(), unbilled.environment().settings());
+    }
+  }
 }

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.billing;
 
 import com.caravel.adrollup.model.error.ServiceException;
-
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
@@ -28,11 +27,14 @@ public record RetentionFloors(long rawFloorMs, long rollupFloorMs) {
   }
 
   /**
-   * Returns failure, or {@code retention_changed} if the request planned its queries under the floors
-   * of initial and an expiry has overtaken them. The request itself is valid then.
+   * Returns failure, or {@code retention_changed} if the request planned its queries under the
+   * floors of initial and an expiry has overtaken them. The request itself is valid then.
    */
-  static ServiceException convertFailure(ServiceException failure, Settings initial, Settings current) {
-    return failure.getCode().equals("data_expired") && !of(initial).equals(of(current)) ? StatementStore.createRetentionChangedError() : failure;
+  static ServiceException convertFailure(
+      ServiceException failure, Settings initial, Settings current) {
+    return failure.getCode().equals("data_expired") && !of(initial).equals(of(current))
+        ? StatementStore.createRetentionChangedError()
+        : failure;
   }
 
   RetentionFloors raiseTo(RetentionFloors other) {

@@ -1,8 +1,7 @@
 package com.caravel.adrollup.billing;
 
-import com.caravel.adrollup.model.error.ServiceException;
-
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
+import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.settings.Settings;
@@ -106,8 +105,15 @@ public final class StatementService {
             request.acceptsRepeats(),
             request.acceptsUnaudited());
     Computed computed;
- try { computed = computations.awaitOutcome(inputs, () -> computeStatement(inputs, index, chain, overlaps, settings), settings.getMillis(QuerySettings.QUERY_TIMEOUT)); }
- catch (ServiceException e) { throw RetentionFloors.convertFailure(e, settings, environment.settings()); }
+    try {
+      computed =
+          computations.awaitOutcome(
+              inputs,
+              () -> computeStatement(inputs, index, chain, overlaps, settings),
+              settings.getMillis(QuerySettings.QUERY_TIMEOUT));
+    } catch (ServiceException e) {
+      throw RetentionFloors.convertFailure(e, settings, environment.settings());
+    }
     if (isNew) {
       catalogTerms.checkListed(request, computed.statement(), settings);
     }

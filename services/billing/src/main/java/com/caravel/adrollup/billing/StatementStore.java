@@ -11,6 +11,7 @@ import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.RetentionState;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.reconcile.ReadPosition;
@@ -198,15 +199,21 @@ public final class StatementStore implements StatementSource {
 
   /** A deletion's check of unbilled amounts is valid only for the statements that it has read. */
   static void checkNoDeletion(Settings initial, Settings current) {
-    if (RetentionSettings.isDeletionPending(current)
+    if (RetentionState.read(current).isDeletionPending()
         || !RetentionFloors.of(initial).equals(RetentionFloors.of(current))
         || !initial
             .get(RetentionSettings.PURGED_ADVERTISERS)
             .equals(current.get(RetentionSettings.PURGED_ADVERTISERS))) {
-      throw createRetentionChangedError(); } }
+      throw createRetentionChangedError();
+    }
+  }
 
- static ServiceException createRetentionChangedError() {
- return ServiceException.unavailable("retention_changed", "A purge or an expiry ran during this request. Repeat the request. If 'adrollup retention' was interrupted, run it again first.", 1_000); }
+  static ServiceException createRetentionChangedError() {
+    return ServiceException.unavailable(
+        "retention_changed",
+        "A purge or an expiry ran during this request. Repeat the request. If 'adrollup retention' was interrupted, run it again first.",
+        1_000);
+  }
 
   /**
    * Appends a statement that a takeover started without, or cancels it if it would bill an amount

@@ -2,7 +2,7 @@ package com.caravel.adrollup.billing;
 
 import com.caravel.adrollup.billing.StatementNotes.UnadjustedPeriod;
 import com.caravel.adrollup.model.query.TimeRange;
-import com.caravel.adrollup.model.settings.CheckedExpiries;
+import com.caravel.adrollup.model.settings.RetentionState;
 import com.caravel.adrollup.model.settings.Settings;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,8 +22,10 @@ final class UnadjustedPeriodFinder {
     periods = chain.listAdjustedPeriods();
     floors = RetentionFloors.of(settings);
     counted = chain.listCountedPeriods(next, floors);
+    RetentionState.Floors unchecked = RetentionState.read(settings).uncheckedFloors();
     countedBeforeCheckedExpiries =
-        chain.listCountedPeriods(next, RetentionFloors.of(CheckedExpiries.revertFloors(settings)));
+        chain.listCountedPeriods(
+            next, new RetentionFloors(unchecked.rawMs(), unchecked.rollupMs()));
   }
 
   List<UnadjustedPeriod> findPeriods() {

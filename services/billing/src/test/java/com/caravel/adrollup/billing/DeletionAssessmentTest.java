@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
-import com.caravel.adrollup.model.settings.CheckedExpiries;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.settings.RetentionState;
+import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.query.result.Timestamp;
 import java.util.List;
 import java.util.Map;
@@ -243,7 +245,7 @@ class DeletionAssessmentTest {
     for (String rawFloor : List.of("2026-03-01", "2026-03-02")) {
       var initial = billing.settings;
       billing.setFloors(rawFloor, "");
-      billing.settings = CheckedExpiries.recordExpiry(initial, billing.settings);
+      billing.settings = expireWithCheck(initial, billing.settings);
     }
     String march = billing.createStatement("2026-03-01", "2026-04-01", "previous", february);
     assertThat(billing.getStatement(march).notes().unadjustedPeriods()).isEmpty();
@@ -252,12 +254,20 @@ class DeletionAssessmentTest {
     billing.setFloors("2026-06-01", "");
     var unchecked = billing.settings;
     billing.setFloors("2026-06-02", "");
-    billing.settings = CheckedExpiries.recordExpiry(unchecked, billing.settings);
+    billing.settings = expireWithCheck(unchecked, billing.settings);
     String june = billing.createStatement("2026-06-01", "2026-07-01", "previous", may);
     assertThat(billing.getStatement(june).notes().unadjustedPeriods()).hasSize(1);
   }
 
   private static List<Long> listCosts(UnbilledAmounts.Exposure exposure) {
     return exposure.rows().stream().map(row -> row.costMicros().longValueExact()).toList();
+  }
+
+  /** Returns initial after a checked expiry to the floors of target. */
+  private static Settings expireWithCheck(Settings initial, Settings target) {
+    RetentionState.Floors floors = RetentionState.read(target).floors();
+    return RetentionState.applyTransition(
+        initial,
+        state -> state.fenceExpiry(floors.rawMs()).commitExpiry(floors, Coverage.EMPTY, true));
   }
 }

@@ -38,7 +38,8 @@ final class Acceptor {
     environment
         .rpc()
         .register(
-            MetadataProtocol.VOTE, (caller, request) -> castVote(caller.nodeName(), request.body()));
+            MetadataProtocol.VOTE,
+            (caller, request) -> castVote(caller.nodeName(), request.body()));
     environment
         .rpc()
         .register(
@@ -91,7 +92,11 @@ final class Acceptor {
     var request = new MetadataProtocol.StateRequest(replica.getHead().index(), requestsMerge);
     var _ =
         MetadataProtocol.callNode(
-                environment, peer, MetadataProtocol.GET_STATE, request, MetadataProtocol.REQUEST_TIMEOUT_MS)
+                environment,
+                peer,
+                MetadataProtocol.GET_STATE,
+                request,
+                MetadataProtocol.REQUEST_TIMEOUT_MS)
             .thenCompose(state -> mergeState(peer, state))
             .whenComplete(
                 (_, failure) -> {

@@ -120,7 +120,11 @@ final class CacheUpdater {
     for (String nodeName : nodeNames) {
       var _ =
           MetadataProtocol.callNode(
-                  environment, nodeName, MetadataProtocol.LEARN, head, DISTRIBUTION_REQUEST_TIMEOUT_MS)
+                  environment,
+                  nodeName,
+                  MetadataProtocol.LEARN,
+                  head,
+                  DISTRIBUTION_REQUEST_TIMEOUT_MS)
               .whenComplete(
                   (_, failure) -> {
                     pendingNodes.remove(nodeName);
@@ -180,7 +184,8 @@ final class CacheUpdater {
   }
 
   private List<String> listShuffledNodes() {
-    List<String> nodeNames = new ArrayList<>(MetadataProtocol.listCentralNodes(environment.topology()));
+    List<String> nodeNames =
+        new ArrayList<>(MetadataProtocol.listCentralNodes(environment.topology()));
     nodeNames.remove(environment.nodeName());
     Collections.shuffle(nodeNames, environment.random());
     return nodeNames;

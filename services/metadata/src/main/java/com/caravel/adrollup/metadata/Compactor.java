@@ -33,7 +33,10 @@ final class Compactor {
   private long checkedIndex;
 
   Compactor(
-      NodeEnvironment environment, MetadataReplica replica, SegmentStore segments, MetadataClient client) {
+      NodeEnvironment environment,
+      MetadataReplica replica,
+      SegmentStore segments,
+      MetadataClient client) {
     this.environment = environment;
     this.replica = replica;
     this.segments = segments;

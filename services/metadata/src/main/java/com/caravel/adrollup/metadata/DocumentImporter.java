@@ -79,7 +79,8 @@ final class DocumentImporter {
                 revisions.isEmpty() ? finishImport(view, localIds) : writeChunk(view, revisions));
   }
 
-  private CompletableFuture<Boolean> writeChunk(MetadataReplica.View view, List<Revision> revisions) {
+  private CompletableFuture<Boolean> writeChunk(
+      MetadataReplica.View view, List<Revision> revisions) {
     List<String> readSubjects =
         Stream.concat(
                 Stream.of(LogHead.MIGRATION),
@@ -92,7 +93,8 @@ final class DocumentImporter {
         .thenApply(_ -> true);
   }
 
-  private CompletableFuture<Boolean> finishImport(MetadataReplica.View view, List<DocumentId> localIds) {
+  private CompletableFuture<Boolean> finishImport(
+      MetadataReplica.View view, List<DocumentId> localIds) {
     if (!view.head().hasImported(environment.nodeName())) {
       return client
           .submitChange(new Change.FinishImport(view.head().index(), environment.nodeName()))

@@ -296,7 +296,8 @@ public final class DocumentStore {
     return reader.readContent(location);
   }
 
-  private List<DocumentId> selectVisible(Stream<DocumentId> uncommittedIds, MetadataReplica.View view) {
+  private List<DocumentId> selectVisible(
+      Stream<DocumentId> uncommittedIds, MetadataReplica.View view) {
     return uncommittedIds.filter(id -> isVisible(id, view)).toList();
   }
 

@@ -85,7 +85,9 @@ final class PaxosRound {
     return QuorumCall.callNodes(
             environment.loop(),
             List.copyOf(remainingVoters),
-            voter -> MetadataProtocol.callNode(environment, voter, MetadataProtocol.VOTE, request, timeoutMs),
+            voter ->
+                MetadataProtocol.callNode(
+                    environment, voter, MetadataProtocol.VOTE, request, timeoutMs),
             states ->
                 states.values().stream().anyMatch(state -> state.newerHead() != null)
                     || states.entrySet().stream()
@@ -106,7 +108,8 @@ final class PaxosRound {
             });
   }
 
-  private void countVote(String voter, MetadataProtocol.NodeState state, @Nullable LogHead proposal) {
+  private void countVote(
+      String voter, MetadataProtocol.NodeState state, @Nullable LogHead proposal) {
     if (state.newerHead() != null) {
       laterDecision = new Decision(state.newerHead(), voter);
     }

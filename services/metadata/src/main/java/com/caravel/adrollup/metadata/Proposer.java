@@ -17,7 +17,8 @@ final class Proposer {
   private static final int MAX_ROUND_COUNT = 4;
   private static final int MAX_BACKOFF_MS = 100;
 
-  private record PendingChange(Change change, CompletableFuture<MetadataProtocol.Outcome> outcome) {}
+  private record PendingChange(
+      Change change, CompletableFuture<MetadataProtocol.Outcome> outcome) {}
 
   private final NodeEnvironment environment;
   private final MetadataReplica replica;

@@ -48,7 +48,9 @@ final class SegmentStore {
     this.environment = environment;
     files = new SegmentFiles(environment.disk());
     files.loadSegments().forEach(this::addSegment);
-    environment.rpc().register(MetadataProtocol.READ_BLOCK, (_, request) -> readBlock(request.body()));
+    environment
+        .rpc()
+        .register(MetadataProtocol.READ_BLOCK, (_, request) -> readBlock(request.body()));
     environment
         .rpc()
         .register(

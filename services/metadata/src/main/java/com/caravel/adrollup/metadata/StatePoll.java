@@ -17,7 +17,9 @@ import java.util.function.Predicate;
  * @param problems why each of the other polled nodes has no state
  */
 record StatePoll(
-    LogHead knownHead, Map<String, MetadataProtocol.NodeState> states, Map<String, String> problems) {
+    LogHead knownHead,
+    Map<String, MetadataProtocol.NodeState> states,
+    Map<String, String> problems) {
   /** Polls nodeNames; see {@link QuorumCall#callNodes}. Event loop only. */
   static CompletableFuture<StatePoll> pollNodes(
       NodeEnvironment environment,

@@ -151,7 +151,9 @@ final class AuditedReplicas {
   private <Q, R> Map<String, R> callReplicas(
       List<String> replicas, Endpoint<Q, R> endpoint, Message<Q> request) {
     Map<String, R> responses = new ConcurrentSkipListMap<>();
-try (ExecutorService executor = client.environment().threads().createPerTaskExecutor("audit-call")) { for (String replica : replicas) {
+    try (ExecutorService executor =
+        client.environment().threads().createPerTaskExecutor("audit-call")) {
+      for (String replica : replicas) {
         executor.execute(
             () ->
                 callReplica(replica, endpoint, request)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.RetentionState;
 import com.caravel.adrollup.model.settings.Settings;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -16,8 +17,7 @@ class EventRulesTest {
     Event event = Event.builder("a", nowMs, EventType.CLICK, 7).build();
     Settings purging =
         RetentionSettings.addId(Settings.DEFAULTS, RetentionSettings.PURGING_ADVERTISERS, 7);
-    Settings cancelled =
-        RetentionSettings.removeId(purging, RetentionSettings.PURGING_ADVERTISERS, 7);
+    Settings cancelled = RetentionState.applyTransition(purging, state -> state.abortPurge(7));
 
     assertThat(EventRules.create(purging, true, nowMs).findError(1, event).code())
         .isEqualTo("advertiser_purged");

@@ -36,7 +36,7 @@ final class SimulatedProcess implements EventLoop {
   private final Queue<Runnable> readyTasks = new ArrayDeque<>();
   private final Runnable taskListener;
   private final Map<WorkerPool, double[]> workerIdleTimesMsByPool = new EnumMap<>(WorkerPool.class);
-  
+
   private TaskCosts costs = TaskCosts.NONE;
   private double loopIdleTimeMs;
   private boolean awaitingLoop;
@@ -118,8 +118,6 @@ final class SimulatedProcess implements EventLoop {
   public Threads getThreads() {
     return new SimulatedThreads(this);
   }
-
-  
 
   boolean isAlive() {
     return alive;

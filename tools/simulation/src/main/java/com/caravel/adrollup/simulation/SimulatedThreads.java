@@ -1,20 +1,19 @@
 package com.caravel.adrollup.simulation;
 
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.concurrent.TimeUnit;
-
 import com.caravel.adrollup.transport.Threads;
 import com.caravel.adrollup.transport.Timer;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InaccessibleObjectException;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Virtual threads whose scheduler is a simulated process. Each runs on the simulation's own thread
@@ -30,7 +29,7 @@ final class SimulatedThreads implements Threads {
 
   private static final long LOCK_TIMEOUT_MS = 60_000;
 
-private final SimulatedProcess process;
+  private final SimulatedProcess process;
 
   SimulatedThreads(SimulatedProcess process) {
     this.process = process;
@@ -40,7 +39,6 @@ private final SimulatedProcess process;
   public ThreadFactory createFactory(String name, Kind kind) {
     return task -> new ThreadScheduler(name, task).thread;
   }
-
 
   @Override
   public void sleep(long durationMs) throws InterruptedException {
@@ -76,7 +74,11 @@ private final SimulatedProcess process;
     private volatile boolean isRunning;
 
     ThreadScheduler(String name, Runnable task) {
-      thread = createBuilder(this).name(name).uncaughtExceptionHandler((_, failure) -> process.halt(failure)).unstarted(task);
+      thread =
+          createBuilder(this)
+              .name(name)
+              .uncaughtExceptionHandler((_, failure) -> process.halt(failure))
+              .unstarted(task);
     }
 
     @Override
@@ -103,7 +105,8 @@ private final SimulatedProcess process;
      */
     private @Nullable Runnable pollContinuation() {
       Object blocker = LockSupport.getBlocker(thread);
-      boolean awaitsUnfairLock = blocker != null && blocker.getClass().getName().endsWith("Lock$NonfairSync");
+      boolean awaitsUnfairLock =
+          blocker != null && blocker.getClass().getName().endsWith("Lock$NonfairSync");
       Thread.State state = thread.getState();
       if (!awaitsUnfairLock && state != Thread.State.BLOCKED && state != Thread.State.RUNNABLE) {
         return null;

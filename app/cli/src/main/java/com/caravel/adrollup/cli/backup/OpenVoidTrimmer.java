@@ -6,7 +6,7 @@ import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.control.change.UpdateSettings;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.settings.RetentionSettings;
-import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.settings.RetentionState;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Instant;
@@ -20,13 +20,11 @@ final class OpenVoidTrimmer {
 
   private OpenVoidTrimmer() {}
 
-  /**
-   * Trims the voids without days before {@link RetentionSettings#UNTRIMMED_FROM}, and clears it.
-   */
+  /** Trims the voids without days before {@link RetentionState#untrimmedFromMs}, and clears it. */
   static void trimVoids(ChangeExecutor executor) throws IOException, InterruptedException {
-    Settings settings = executor.observeCluster().topology().settings();
-    long checkedFromMs = settings.get(RetentionSettings.UNTRIMMED_FROM);
-    long floorMs = settings.get(RetentionSettings.RAW_FLOOR);
+    RetentionState retention = RetentionState.read(executor.observeCluster().topology().settings());
+    long checkedFromMs = retention.untrimmedFromMs();
+    long floorMs = retention.floors().rawMs();
     if (checkedFromMs == RetentionSettings.NO_FLOOR) {
       return;
     }
@@ -51,9 +49,8 @@ final class OpenVoidTrimmer {
         .withoutTimeout()
         .executeChange(
             new UpdateSettings(
-                current ->
-                    current.get(RetentionSettings.RAW_FLOOR) == floorMs
-                        ? current.with(RetentionSettings.UNTRIMMED_FROM.key(), "")
-                        : current));
+                settings ->
+                    RetentionState.applyTransition(
+                        settings, state -> state.finishTrimming(floorMs))));
   }
 }

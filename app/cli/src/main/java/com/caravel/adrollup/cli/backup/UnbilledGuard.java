@@ -12,6 +12,7 @@ import com.caravel.adrollup.control.change.TopologyChange;
 import com.caravel.adrollup.control.change.UpdateSettings;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.RetentionState;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.Grain;
 import java.io.IOException;
@@ -40,8 +41,7 @@ final class UnbilledGuard {
         new PurgeAdvertiser(advertiser, !discardUnbilled),
         new DeletionGate.Deletion(advertiser, null, null),
         settings ->
-            RetentionSettings.removeId(
-                settings, RetentionSettings.PURGING_ADVERTISERS, advertiser));
+            RetentionState.applyTransition(settings, state -> state.abortPurge(advertiser)));
   }
 
   /** Takes dates such as 2026-01-31. A null floor stays as it is. */

@@ -12,6 +12,7 @@ import com.caravel.adrollup.control.change.RaiseRetentionFloors;
 import com.caravel.adrollup.control.change.Step;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.RetentionState;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Topology;
@@ -134,7 +135,7 @@ class RetentionCommandTest {
 
     Settings fenced = publishNextStep(new RaiseRetentionFloors(null, "2026-02-01", true));
 
-    assertThat(RetentionSettings.isDeletionPending(fenced)).isTrue();
+    assertThat(RetentionState.read(fenced).isDeletionPending()).isTrue();
     assertThat(fenced.get(RetentionSettings.ROLLUP_FLOOR)).isEqualTo(RetentionSettings.NO_FLOOR);
     assertThat(runRetention(EXPIRE_JANUARY)).isEmpty();
     assertThat(createStatement("2026-02-01", "2026-03-01", januaryId).has("id")).isTrue();

@@ -38,7 +38,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Adds reconciliation, statements and open voids to central nodes, and the sums of the log audit to site nodes. */
+/**
+ * Adds reconciliation, statements and open voids to central nodes, and the sums of the log audit to
+ * site nodes.
+ */
 public final class BillingFeature implements Feature {
   private static final long RETRY_AFTER_MS = 2_000;
 

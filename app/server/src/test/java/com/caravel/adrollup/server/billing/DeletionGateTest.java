@@ -1,7 +1,5 @@
 package com.caravel.adrollup.server.billing;
 
-import java.net.http.HttpRequest;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.metadata.DocumentId;
@@ -26,6 +24,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -138,34 +137,51 @@ class DeletionGateTest {
   }
 
   @Test
-  void topologyThatDeletesUnbilledAmountsIsRefusedWithoutTheCommand(@TempDir Path root) throws Exception {
+  void topologyThatDeletesUnbilledAmountsIsRefusedWithoutTheCommand(@TempDir Path root)
+      throws Exception {
     try (BillingCluster cluster = new BillingCluster(root)) {
-      cluster.fetchJson("central-1", "/v1/statements", Map.of("from", "2026-02-01", "to", "2026-03-01"));
+      cluster.fetchJson(
+          "central-1", "/v1/statements", Map.of("from", "2026-02-01", "to", "2026-03-01"));
       cluster.sendEvents(List.of(BillingCluster.createEvent(0, BillingCluster.MARCH_MS, 5)));
       String purged = RetentionSettings.PURGED_ADVERTISERS.key();
 
       assertThat(publishSetting(cluster, purged, "")).isEqualTo("409 topology_conflict");
-      assertThat(publishSetting(cluster, RetentionSettings.PURGING_ADVERTISERS.key(), "")).isEqualTo("200");
+      assertThat(publishSetting(cluster, RetentionSettings.PURGING_ADVERTISERS.key(), ""))
+          .isEqualTo("200");
       assertThat(publishSetting(cluster, purged, "")).isEqualTo("409 unbilled_amounts");
       assertThat(publishSetting(cluster, purged, "?discard_unbilled=true")).isEqualTo("200");
     }
   }
 
   /** Sets key to the test's advertiser, and returns the first outcome that is not 503. */
-  private static String publishSetting(BillingCluster cluster, String key, String query) throws Exception {
+  private static String publishSetting(BillingCluster cluster, String key, String query)
+      throws Exception {
     Topology current = cluster.nodes.getContext("central-1").getEnvironment().topology();
-    Topology next = cluster.nodes.getDirectory().signTopology(current.withSettings(current.settings().with(key, Long.toString(TestCluster.ADVERTISER))));
-    HttpRequest.Builder request = cluster.nodes.createRequest("central-1", "/v1/topology" + query, cluster.nodes.createToken(Scope.ADMIN))
-            .header("Content-Type", "application/json").PUT(HttpRequest.BodyPublishers.ofByteArray(Json.toBytes(next)));
+    Topology next =
+        cluster
+            .nodes
+            .getDirectory()
+            .signTopology(
+                current.withSettings(
+                    current.settings().with(key, Long.toString(TestCluster.ADVERTISER))));
+    HttpRequest.Builder request =
+        cluster
+            .nodes
+            .createRequest(
+                "central-1", "/v1/topology" + query, cluster.nodes.createToken(Scope.ADMIN))
+            .header("Content-Type", "application/json")
+            .PUT(HttpRequest.BodyPublishers.ofByteArray(Json.toBytes(next)));
     AtomicReference<String> outcome = new AtomicReference<>();
-    TestCluster.waitUntil(() -> {
-      outcome.set(TestCluster.getOutcome(cluster.nodes.sendRequest(request)));
-      return !outcome.get().startsWith("503");
-    });
+    TestCluster.waitUntil(
+        () -> {
+          outcome.set(TestCluster.getOutcome(cluster.nodes.sendRequest(request)));
+          return !outcome.get().startsWith("503");
+        });
     return outcome.get();
   }
 
-  @Test void firstAppendThatBeganBeforeAPurgeAddsNoEntry(@TempDir Path root) throws Exception {
+  @Test
+  void firstAppendThatBeganBeforeAPurgeAddsNoEntry(@TempDir Path root) throws Exception {
     try (BillingCluster cluster = new BillingCluster(root)) {
       DocumentStore documents =
           cluster.nodes.getContext("central-1").getComponent(DocumentStore.class);

@@ -4,7 +4,9 @@ import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.Collections;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What the cluster no longer keeps. Floors are dates that the operator publishes, not ages, so no
@@ -55,7 +58,7 @@ public final class RetentionSettings {
           "Comma-separated shards that were split from one with rollups of expired raw rows.",
           RetentionSettings::parseIds);
 
-  public static final Setting<Boolean> EXPIRY_IN_PROGRESS =
+  static final Setting<Boolean> EXPIRY_IN_PROGRESS =
       new Setting<>(
           "retention_expiry_in_progress",
           "false",
@@ -67,14 +70,14 @@ public final class RetentionSettings {
           "retention_untrimmed_from",
           "First UTC day that an expiry has checked but not yet removed from the open voids.");
 
-  public static final Setting<List<String>> CHECKED_EXPIRIES =
+  public static final Setting<List<RetentionState.Floors>> CHECKED_EXPIRIES =
       new Setting<>(
           "retention_checked_expiries",
           "",
           "The raw and rollup floors before and after the latest consecutive expiries that checked for unbilled amounts.",
-          CheckedExpiries::parseDates);
+          RetentionSettings::parseSpan);
 
-  /** Only {@code adrollup retention} and shard splits change these. */
+  /** Only the transitions of {@link RetentionState}, and shard splits, change these. */
   public static final List<Setting<?>> ALL =
       List.of(
           INGEST_FLOOR,
@@ -94,13 +97,7 @@ public final class RetentionSettings {
   public static Settings addId(Settings settings, Setting<Set<Long>> setting, long id) {
     Set<Long> ids = new TreeSet<>(settings.get(setting));
     ids.add(id);
-    return setIds(settings, setting, ids);
-  }
-
-  /** Returns settings without id in the value of setting. */
-  public static Settings removeId(Settings settings, Setting<Set<Long>> setting, long id) {
-    Set<Long> ids = new TreeSet<>(settings.get(setting));
-    return ids.remove(id) ? setIds(settings, setting, ids) : settings;
+    return settings.with(setting.key(), formatIds(ids));
   }
 
   /** Returns the advertisers whose events sites reject. */
@@ -110,14 +107,37 @@ public final class RetentionSettings {
     return ids;
   }
 
-  /** Returns whether a purge or an expiry is between its fence and its deletion. */
-  public static boolean isDeletionPending(Settings settings) {
-    return settings.get(EXPIRY_IN_PROGRESS) || !settings.get(PURGING_ADVERTISERS).isEmpty();
+  /** Returns a floor as a date such as 2026-01-31, or the empty string for {@link #NO_FLOOR}. */
+  public static String formatFloor(long floorMs) {
+    return floorMs == NO_FLOOR
+        ? ""
+        : LocalDate.ofInstant(Instant.ofEpochMilli(floorMs), ZoneOffset.UTC).toString();
   }
 
-  private static Settings setIds(Settings settings, Setting<Set<Long>> setting, Set<Long> ids) {
-    return settings.with(
-        setting.key(), ids.stream().map(String::valueOf).collect(Collectors.joining(",")));
+  static String formatIds(Set<Long> ids) {
+    return ids.stream().map(String::valueOf).collect(Collectors.joining(","));
+  }
+
+  static String formatSpan(RetentionState.Floors start, RetentionState.Floors end) {
+    return start.equals(end)
+        ? ""
+        : Stream.of(start.rawMs(), start.rollupMs(), end.rawMs(), end.rollupMs())
+            .map(RetentionSettings::formatFloor)
+            .collect(Collectors.joining(","));
+  }
+
+  private static List<RetentionState.Floors> parseSpan(String text) {
+    if (text.isEmpty()) {
+      return List.of();
+    }
+    long[] floorsMs =
+        Arrays.stream(text.split(",", -1)).mapToLong(RetentionSettings::parseFloor).toArray();
+    if (floorsMs.length != 4) {
+      throw new IllegalArgumentException("expected four comma-separated dates");
+    }
+    return List.of(
+        new RetentionState.Floors(floorsMs[0], floorsMs[1]),
+        new RetentionState.Floors(floorsMs[2], floorsMs[3]));
   }
 
   private static Setting<Long> declareFloor(String key, String description) {

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.control.change;
 
 import com.caravel.adrollup.control.ClusterObservation;
-import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.RetentionState;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 
@@ -16,13 +16,13 @@ public record PurgeAdvertiser(long advertiser, boolean fencesFirst) implements T
   public Step planStep(ClusterObservation observation) {
     Topology topology = observation.topology();
     Settings settings = topology.settings();
-    if (fencesFirst && !settings.get(RetentionSettings.PURGED_ADVERTISERS).contains(advertiser)) {
+    RetentionState retention = RetentionState.read(settings);
+    if (fencesFirst && !retention.purgedAdvertisers().contains(advertiser)) {
       ChangeChecks.checkNoUncountedBatches(observation);
-      if (!settings.get(RetentionSettings.PURGING_ADVERTISERS).contains(advertiser)) {
+      if (!retention.purgingAdvertisers().contains(advertiser)) {
         return new Step.Publish(
             topology.withSettings(
-                RetentionSettings.addId(
-                    settings, RetentionSettings.PURGING_ADVERTISERS, advertiser)),
+                RetentionState.applyTransition(settings, state -> state.fencePurge(advertiser))),
             "Rejecting the events of advertiser=" + advertiser);
       }
       Step wait = Step.Wait.createUnlessFenced(observation, "reject the advertiser's events");
@@ -32,11 +32,7 @@ public record PurgeAdvertiser(long advertiser, boolean fencesFirst) implements T
     }
     return new UpdateSettings(
             current ->
-                RetentionSettings.addId(
-                    RetentionSettings.removeId(
-                        current, RetentionSettings.PURGING_ADVERTISERS, advertiser),
-                    RetentionSettings.PURGED_ADVERTISERS,
-                    advertiser))
+                RetentionState.applyTransition(current, state -> state.commitPurge(advertiser)))
         .planStep(observation);
   }
 }

@@ -2,18 +2,15 @@ package com.caravel.adrollup.control.change;
 
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.TopologyRules;
-import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.model.settings.CheckedExpiries;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.LatenessSettings;
 import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.RetentionState;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,18 +53,20 @@ public final class RaiseRetentionFloors implements TopologyChange {
     Topology topology = observation.topology();
     Settings current = topology.settings();
     Settings target = current.withAll(floors.asMap());
-    if (target.equals(current)) {
+    RetentionState retention = RetentionState.read(current);
+    RetentionState.Floors newFloors = RetentionState.read(target).floors();
+    if (newFloors.equals(retention.floors())) {
       return new Step.Done("The retention floors are published");
     }
     checkFloors(observation, target);
-    Settings fenced = current.with(RetentionSettings.EXPIRY_IN_PROGRESS.key(), "true");
-    if (current.get(RetentionSettings.INGEST_FLOOR) < target.get(RetentionSettings.RAW_FLOOR)) {
-      String rawFloor = target.asMap().getOrDefault(RetentionSettings.RAW_FLOOR.key(), "");
+    if (!retention.hasExpiryFence(newFloors.rawMs())) {
       return new Step.Publish(
-          topology.withSettings(fenced.with(RetentionSettings.INGEST_FLOOR.key(), rawFloor)),
-          "Rejecting events before " + rawFloor);
-    } else if (!fenced.equals(current)) {
-      return new Step.Publish(topology.withSettings(fenced), "Holding back new statements");
+          topology.withSettings(
+              RetentionState.applyTransition(
+                  current, state -> state.fenceExpiry(newFloors.rawMs()))),
+          retention.ingestFloorMs() < newFloors.rawMs()
+              ? "Rejecting events before " + RetentionSettings.formatFloor(newFloors.rawMs())
+              : "Holding back new statements");
     }
     Step wait = Step.Wait.createUnlessFenced(observation, "reject events before the raw floor");
     if (wait != null) {
@@ -94,25 +93,10 @@ public final class RaiseRetentionFloors implements TopologyChange {
     if (firstObservation || !barrier.containsAll(savedBatches)) {
       return new Step.Wait("Waiting for every shard to hold the events saved so far");
     }
-    target = target.with(RetentionSettings.EXPIRY_IN_PROGRESS.key(), "false");
-    if (isChecked) {
-      target = CheckedExpiries.recordExpiry(current, target);
-    }
-    long previousFloorMs = current.get(RetentionSettings.RAW_FLOOR);
-    // The days of a concurrent expiry may still be untrimmed.
-    boolean extendsUntrimmedDays =
-        isChecked && current.get(RetentionSettings.UNTRIMMED_FROM) != RetentionSettings.NO_FLOOR;
-    if (target.get(RetentionSettings.RAW_FLOOR) > previousFloorMs && !extendsUntrimmedDays) {
-      LocalDate previousFloor =
-          LocalDate.ofInstant(Instant.ofEpochMilli(Math.max(0, previousFloorMs)), ZoneOffset.UTC);
-      target =
-          target.with(
-              RetentionSettings.UNTRIMMED_FROM.key(), isChecked ? previousFloor.toString() : "");
-    }
     return new Step.Publish(
         topology.withSettings(
-            target.with(
-                RetentionSettings.BARRIER.key(), Json.MAPPER.valueToTree(barrier).toString())),
+            RetentionState.applyTransition(
+                current, state -> state.commitExpiry(newFloors, barrier, isChecked))),
         "Raising the retention floors");
   }
 
@@ -121,14 +105,7 @@ public final class RaiseRetentionFloors implements TopologyChange {
    * proceed.
    */
   public static Settings removeFence(Settings settings) {
-    if (settings.get(RetentionSettings.EXPIRY_IN_PROGRESS)) {
-      settings = settings.with(RetentionSettings.EXPIRY_IN_PROGRESS.key(), "false");
-    }
-    return settings.get(RetentionSettings.INGEST_FLOOR) > settings.get(RetentionSettings.RAW_FLOOR)
-        ? settings.with(
-            RetentionSettings.INGEST_FLOOR.key(),
-            settings.asMap().getOrDefault(RetentionSettings.RAW_FLOOR.key(), ""))
-        : settings;
+    return RetentionState.applyTransition(settings, RetentionState::abortExpiry);
   }
 
   private static void checkFloors(ClusterObservation observation, Settings target) {

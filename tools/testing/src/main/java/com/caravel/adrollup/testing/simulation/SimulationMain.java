@@ -1,8 +1,8 @@
 package com.caravel.adrollup.testing.simulation;
 
 import com.caravel.adrollup.testing.simulation.SimulationRun.Result;
-import com.caravel.adrollup.testing.simulation.topology.OpenDayRun;
 import com.caravel.adrollup.testing.simulation.billing.BillingRun;
+import com.caravel.adrollup.testing.simulation.topology.OpenDayRun;
 import com.caravel.adrollup.testing.simulation.topology.ServingRun;
 import com.caravel.adrollup.testing.simulation.topology.SiteLossRun;
 import com.caravel.adrollup.testing.simulation.topology.TierRun;

@@ -22,6 +22,9 @@ import java.util.stream.Stream;
  * Every event has its own campaign, so a statement's rows show which events it bills.
  */
 final class BillingModel {
+  /** The events that faults send have lower ones. */
+  private static final int FIRST_CAMPAIGN = 100;
+
   private static final int MAX_BATCH_EVENTS = 4;
   private static final long MAX_COST_MICROS = 1L << 40;
 
@@ -88,15 +91,15 @@ final class BillingModel {
 
   private Event drawEvent() {
     if (revisionsByCampaign.isEmpty() || random.nextInt(3) > 0) {
-      int campaign = revisionsByCampaign.size();
+      int campaign = FIRST_CAMPAIGN + revisionsByCampaign.size();
       Event event =
           Event.builder(
-                  "event-" + campaign,
+                  "billed-" + campaign,
                   random.nextLong(range.fromMs(), range.toMs()),
                   EventType.CLICK,
                   random.nextInt(1, 4))
               .setCampaign(campaign)
-              .setPlacement("placement-" + campaign)
+              .setPlacement("billed-" + campaign)
               .setCostMicros(random.nextLong(1, MAX_COST_MICROS))
               .build();
       revisionsByCampaign.add(new ArrayList<>(List.of(event)));

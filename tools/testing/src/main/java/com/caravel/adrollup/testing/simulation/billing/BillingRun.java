@@ -1,7 +1,5 @@
 package com.caravel.adrollup.testing.simulation.billing;
 
-import com.caravel.adrollup.reconcile.BatchSummer;
-
 import com.caravel.adrollup.backup.BackupId;
 import com.caravel.adrollup.backup.BackupManifest;
 import com.caravel.adrollup.backup.BackupRepository;
@@ -20,6 +18,7 @@ import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.query.result.Timestamp;
+import com.caravel.adrollup.reconcile.BatchSummer;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.testing.simulation.RunConfiguration;
 import com.caravel.adrollup.testing.simulation.SimulationRun;
@@ -141,8 +140,11 @@ public final class BillingRun {
   }
 
   private void startProcess(SimulatedNode node, ObjectStorage storage) throws IOException {
-    if (node.getRole() == NodeRole.SITE) { BatchSummer.registerHandler(Objects.requireNonNull(node.getEnvironment())); }
- else { processesByNode.put(node, BillingProcess.start(node, storage)); }
+    if (node.getRole() == NodeRole.SITE) {
+      BatchSummer.registerHandler(Objects.requireNonNull(node.getEnvironment()));
+    } else {
+      processesByNode.put(node, BillingProcess.start(node, storage));
+    }
   }
 
   private void runPhases(List<Fault> faults, int meanFaultIntervalMs, boolean splits) {
@@ -166,7 +168,7 @@ public final class BillingRun {
           var _ = requestStatement(RANGE.toMs() - HOUR_MS);
         }
         // Without any statement, an expiry is not checked.
-if (phase > 1 && !confirmedIds.isEmpty() && change.isDone() && random.nextInt(20) == 0) {
+        if (phase > 1 && !confirmedIds.isEmpty() && change.isDone() && random.nextInt(20) == 0) {
           change = startExpiry();
         }
         runTick();
@@ -237,7 +239,18 @@ if (phase > 1 && !confirmedIds.isEmpty() && change.isDone() && random.nextInt(20
           if (!chain.isEmpty()) {
             body.put("previous", chain.getLast().id());
           }
-          String id = process.createStatement(body);
+          String id;
+          try {
+            id = process.createStatement(body);
+          } catch (ServiceException e) {
+            // An expiry may pass the chain's end if no event lies between them.
+            if (toMs <= FLOOR_MS
+                && e.getCode().equals("data_expired")
+                && fromMs < process.environment().settings().get(RetentionSettings.ROLLUP_FLOOR)) {
+              return fromMs;
+            }
+            throw e;
+          }
           cluster.addTrace(
               "%s confirmed statement %.8s until %s"
                   .formatted(process.environment().nodeName(), id, new Timestamp(toMs)));

@@ -82,9 +82,17 @@ public final class SimulatedNode {
               }
             });
     restartedIntact = machine.getDisk().listCorruptFiles().isEmpty();
-    try { if (role == NodeRole.SITE) { log = new SiteLog(environment); var _ = log.start(); } else { startCentralComponents(environment); }
- extension.startComponents(this, archive);
- } catch (IOException | UncheckedIOException e) { machine.kill(); }
+    try {
+      if (role == NodeRole.SITE) {
+        log = new SiteLog(environment);
+        var _ = log.start();
+      } else {
+        startCentralComponents(environment);
+      }
+      extension.startComponents(this, archive);
+    } catch (IOException | UncheckedIOException e) {
+      machine.kill();
+    }
   }
 
   private void startCentralComponents(NodeEnvironment started) throws IOException {

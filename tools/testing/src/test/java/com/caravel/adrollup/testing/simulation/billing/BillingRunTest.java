@@ -12,7 +12,6 @@ class BillingRunTest {
     List<BillingRun.Summary> runs =
         LongStream.of(1, 2, 4, 11).parallel().mapToObj(BillingRun::runSeed).toList();
 
-    
     assertThat(runs).anyMatch(run -> run.statementsUnderFaults() > 2 && run.adjustmentCount() > 0);
     assertThat(runs).anyMatch(run -> run.refusedDeletionCount() > 0);
     assertThat(runs).anyMatch(BillingRun.Summary::expired);
