@@ -1,5 +1,7 @@
 package com.caravel.adrollup.metadata;
 
+import com.caravel.adrollup.simulation.SimulatedNetwork;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -127,7 +129,41 @@ class MetadataLogTest {
   }
 
   @Test
-  void commitsACatalogOf100000EntriesAndCopiesItToAnEmptyNode() throws IOException {
+  void readFindsAnEntryThatOnlyItsProposerKnowsAsCommitted() throws IOException { startCluster(1);
+ VOTERS.subList(1, 3).forEach(name -> cluster.simulation.getNetwork().addLatencyMs("central-1", name, 80));
+    var _ = cluster.getLog("central-1").writeRevisions(0, List.of(), List.of(LogCluster.createRevision(KIND, "a", 0, "a")));
+    cluster.simulation.runUntil(() -> !cluster.getLog("central-1").getView().documents().listIds(KIND).isEmpty(), 5_000);
+    killNode("central-1");
+    
+    
+ assertThat(cluster.getLog("central-2").getView().documents().listIds(KIND)).isEmpty();
+ cluster.simulation.getNetwork().addLatencyMs("central-1", "central-2", -80);
+ assertThat(cluster.readContents("central-2", KIND)).containsExactly("a"); }
+
+  /** central-2 accepts, loses its disk and recovers, all before central-1 accepts. */
+  @Test
+  void entryThatTwoVotersNeverHeldAtOnceIsNotCommitted() {
+    startCluster(1);
+    Topology initial = cluster.getTopology();
+    SimulatedNetwork network = cluster.simulation.getNetwork();
+    network.setRequestsBlocked("central-1", "central-3", true);
+    var _ = cluster.getLog("central-1").publishTopology(initial.withSettings(initial.settings().with("marker", "1")));
+    // The poll, and then the request for promises, wait for central-3.
+    cluster.simulation.runFor(MetadataProtocol.STRAGGLER_TIMEOUT_MS * 7 / 4);
+    cluster.simulation.getMachine("central-1").setDiskStalled(true);
+    cluster.simulation.runFor(200);
+    emptyDisk("central-2");
+    cluster.simulation.runFor(500);
+    network.setPartitioned(List.of("central-1"), VOTERS.subList(1, 3), true);
+    cluster.simulation.getMachine("central-1").setDiskStalled(false);
+    cluster.simulation.runFor(500);
+
+    Topology other = initial.withSettings(initial.settings().with("marker", "2"));
+    assertThat(cluster.simulation.await(cluster.getLog("central-3").publishTopology(other))).isTrue();
+    assertThat(cluster.getEnvironment("central-1").topology()).isEqualTo(initial);
+  }
+
+  @Test void commitsACatalogOf100000EntriesAndCopiesItToAnEmptyNode() throws IOException {
     startCluster(1);
     killNode("central-3");
     for (int version = 1; version <= 2; version++) {
