@@ -1,5 +1,7 @@
 package com.caravel.adrollup.metadata;
 
+import com.caravel.adrollup.transport.QuorumCall;
+
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Message;

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.metadata;
 
+import com.caravel.adrollup.transport.QuorumCall;
+
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.Comparator;

@@ -249,7 +249,7 @@ public final class AsyncReportService {
       String reportId,
       Predicate<ReportStatus> isSufficient,
       Predicate<@Nullable Long> mayReadAdvertiser) {
-    return QuorumCall.callNodes(
+    return ReportAnswers.callNodes(
             environment,
             findNodes(reportId),
             ReportProtocol.GET_STATUS,
@@ -294,9 +294,9 @@ public final class AsyncReportService {
             });
   }
 
-  private CompletableFuture<QuorumCall.Answers> sendDefinition(
+  private CompletableFuture<ReportAnswers> sendDefinition(
       List<String> nodeNames, ReportProtocol.StoreRequest request) {
-    return QuorumCall.callNodes(
+    return ReportAnswers.callNodes(
         environment, nodeNames, ReportProtocol.STORE, request, _ -> true, 0);
   }
 

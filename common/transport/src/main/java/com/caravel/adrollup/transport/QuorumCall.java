@@ -1,8 +1,8 @@
-package com.caravel.adrollup.metadata;
+package com.caravel.adrollup.transport;
+
+import java.util.ArrayList;
 
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.transport.EventLoop;
-import com.caravel.adrollup.transport.Futures;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,11 +13,12 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The answers of several nodes to one request. Event loop only. */
-final class QuorumCall<R> {
+public final class QuorumCall<R> {
   private final Map<String, R> responsesByNode = new LinkedHashMap<>();
   private final Map<String, String> problemsByNode = new TreeMap<>();
   private final CompletableFuture<QuorumCall<R>> result = new CompletableFuture<>();
-  private int pendingCount;
+  private final List<Throwable> failures = new ArrayList<>();
+private int pendingCount;
 
   private QuorumCall(List<String> nodeNames) {
     nodeNames.forEach(nodeName -> problemsByNode.put(nodeName, "no answer"));
@@ -28,7 +29,7 @@ final class QuorumCall<R> {
    * Calls all nodes. The result never fails. It completes once every call has ended, or
    * stragglerTimeoutMs after the responses by node were first sufficient.
    */
-  static <R> CompletableFuture<QuorumCall<R>> callNodes(
+  public static <R> CompletableFuture<QuorumCall<R>> callNodes(
       EventLoop loop,
       List<String> nodeNames,
       Function<String, CompletableFuture<R>> request,
@@ -50,14 +51,15 @@ final class QuorumCall<R> {
     return nodeNames.isEmpty() ? CompletableFuture.completedFuture(call) : call.result;
   }
 
-  Map<String, R> getResponses() {
+  /** Returns the responses by node, in the order of their arrival. */
+public Map<String, R> getResponses() {
     return responsesByNode;
   }
 
   /** Returns why each of the other nodes has no response. */
-  Map<String, String> getProblems() {
-    return problemsByNode;
-  }
+  public Map<String, String> getProblems() { return problemsByNode; }
+
+public List<Throwable> getFailures() { return failures; }
 
   private void addAnswer(String nodeName, R response, @Nullable Throwable failure) {
     if (result.isDone()) {
@@ -66,9 +68,8 @@ final class QuorumCall<R> {
     if (failure == null) {
       responsesByNode.put(nodeName, response);
       problemsByNode.remove(nodeName);
-    } else if (Futures.unwrap(failure) instanceof ServiceException error) {
-      problemsByNode.put(nodeName, error.getDetail());
-    }
+    } else { failures.add(Futures.unwrap(failure));
+ if (failures.getLast() instanceof ServiceException error) { problemsByNode.put(nodeName, error.getDetail()); } }
     if (--pendingCount == 0) {
       result.complete(this);
     }
