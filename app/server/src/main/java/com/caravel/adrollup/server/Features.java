@@ -50,7 +50,7 @@ public final class Features {
           new BackupFeature(),
           new ArchiveFeature(),
           new ExportFeature(),
-new SqlFeature(),
+          new SqlFeature(),
           new BillingFeature());
 
   private Features() {}

@@ -10,6 +10,7 @@ import com.caravel.adrollup.engine.aggregate.Tuning;
 import com.caravel.adrollup.engine.gather.ReportGatherer;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.query.DerivedKey;
 import com.caravel.adrollup.model.query.Metric;
@@ -19,6 +20,8 @@ import com.caravel.adrollup.model.query.RequestContext;
 import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.model.query.ResolvedQueryCodec;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.workload.Catalog;
 import com.caravel.adrollup.workload.EventGenerator;
@@ -34,6 +37,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -51,7 +55,7 @@ class DeclaredFieldsPropertyTest {
   private static final Tuning TINY_TUNING = new Tuning(1024, 64, 32, 64, 64, 512, 1L << 26);
 
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("engine.seedCount", 8));
+    return IntStream.range(0, Integer.getInteger("engine.seedCount", 12));
   }
 
   @ParameterizedTest
@@ -60,6 +64,10 @@ class DeclaredFieldsPropertyTest {
     RandomGenerator random = new SplittableRandom(seed);
     EventGenerator events = new EventGenerator(CATALOG, 4_800 + seed, START_MS, END_MS);
     TestShards shards = createShards(seed, events);
+    if ((seed & 9) == 8) {
+      assertThat(WideSchema.SCHEMA.listDimensions())
+          .anyMatch(dimension -> dimension.isDeclared() && readsCube(shards, dimension));
+    }
     EventLoop loop = shards.simulation.getMachine("us-east-1").start().loop();
     List<ShardEngine> engines =
         List.of(
@@ -85,6 +93,32 @@ class DeclaredFieldsPropertyTest {
       // Reports that name no declared field still count the declared types.
       if (index % 5 > 0) {
         WideQueries.widenRequest(request, events, random);
+      }
+      // Cubes have tables by campaign and one declared dimension.
+      if ((seed & 8) != 0 && index % 3 == 1) {
+        List<Dimension> declared =
+            WideSchema.SCHEMA.listDimensions().stream().filter(Dimension::isDeclared).toList();
+        Dimension dimension = declared.get(random.nextInt(declared.size()));
+        request.remove(List.of("filters", "having", "order_by"));
+        request.putArray("group_by").add("campaign");
+        if (random.nextBoolean()) {
+          request.withArray("group_by").add(dimension.getFieldName());
+        }
+        if (random.nextBoolean()) {
+          Object value =
+              shards.winningEvents.stream()
+                  .skip(random.nextInt(100))
+                  .findFirst()
+                  .orElseThrow()
+                  .getValue(dimension);
+          request
+              .putArray("filters")
+              .addObject()
+              .put("dimension", dimension.getFieldName())
+              .put("op", random.nextBoolean() ? "in" : "not_in")
+              .putArray("values")
+              .add(value.toString());
+        }
       }
       ReferenceReport expected = new ReferenceReport(request, Map.of(), WideSchema.SCHEMA);
       shards.winningEvents.forEach(expected::addEvent);
@@ -131,10 +165,22 @@ class DeclaredFieldsPropertyTest {
             error -> assertThat(error.getCode()).isEqualTo("schema_outdated"));
   }
 
+  private static boolean readsCube(TestShards shards, Dimension dimension) {
+    ScanRequest request =
+        new ScanRequest(
+            null,
+            0,
+            Long.MAX_VALUE,
+            Set.of(dimension),
+            ScanRequest.SINGLE_BUCKET,
+            /* rawOnly= */ false);
+    return shards.snapshots.getFirst().planScans(request).stream().anyMatch(Scan::isClustered);
+  }
+
   private static TestShards createShards(int seed, EventGenerator events) {
     Settings settings =
         Settings.DEFAULTS
-            .with("store_rollup_min_rows", "1000000")
+            .with("store_rollup_min_rows", (seed & 8) == 0 ? "1000000" : "4")
             .with("store_flush_interval", "1h")
             .with("store_dictionary_size", (seed & 2) == 0 ? "1GB" : "1B");
     boolean hasExtremeAmounts = (seed & 4) != 0;
@@ -147,7 +193,9 @@ class DeclaredFieldsPropertyTest {
         hasExtremeAmounts,
         event ->
             event.revision() == 0
-                ? event
+                ? (seed & 8) == 0
+                    ? event
+                    : event.toBuilder().setCampaign(event.campaign() % 2).build()
                 : event.toBuilder()
                     .setDeclaredAmount(Measure.ofAmount(2), ~event.costMicros())
                     .setDeclaredValue(WideSchema.SCHEMA.listDimensions().getLast(), "")

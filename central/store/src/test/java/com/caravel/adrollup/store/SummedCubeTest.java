@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SummedCubeTest {
   private static final long ADVERTISER = RandomEvents.ADVERTISERS.getFirst();
   private static final long DAY_START_MS = Grain.DAY.getCellEnd(RandomEvents.FIRST_TIME_MS);
+  private static final Dimension DEAL = RandomEvents.DECLARED_DIMENSIONS.getFirst();
+  private static final Dimension URL = RandomEvents.DECLARED_DIMENSIONS.getLast();
   private static final int FLUSH_COUNT = 40;
 
   /** Segments of 400 rows are large in the first setting, and merged in the second. */
@@ -83,6 +86,30 @@ class SummedCubeTest {
     verifyNewCubes(fixture, verifiedFiles);
     assertThat(verifiedFiles).hasSizeGreaterThan(5);
     fixture.assertContents(events);
+    try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+      // With the smallest limits, a task holds too few rows for some of these tables.
+      assertThat(countPlannedRows(snapshot, events, DEAL, Dimension.CAMPAIGN))
+          .isLessThan(events.size() / (minSectionRows.equals("2") ? 1 : 8));
+      assertThat(countPlannedRows(snapshot, events, URL)).isGreaterThan(events.size() / 2);
+      assertThat(countPlannedRows(snapshot, events, DEAL, Dimension.PUBLISHER))
+          .isGreaterThan(events.size() / 2);
+    }
+  }
+
+  /** Checks the sums of a report by dimensions, and returns the rows that it reads. */
+  private static long countPlannedRows(
+      StoreSnapshot snapshot, List<Event> events, Dimension... dimensions) {
+    ScanRequest request =
+        new ScanRequest(
+            ADVERTISER,
+            0,
+            Long.MAX_VALUE,
+            new TreeSet<>(List.of(dimensions)),
+            Grain.DAY::getCellEnd,
+            /* rawOnly= */ false);
+    assertThat(StoreModel.aggregateScans(snapshot, request))
+        .isEqualTo(new StoreModel(events).aggregateEvents(request));
+    return snapshot.planScans(request).stream().mapToLong(Scan::getRowCount).sum();
   }
 
   @Test
@@ -186,6 +213,10 @@ class SummedCubeTest {
                   .setDeclaredAmount(
                       Measure.ofAmount(2 + flush % 2 * 15),
                       isMixed && flush % 7 > 4 ? random.nextInt(-1, 9) : 0)
+                  .setDeclaredValue(
+                      DEAL,
+                      isMixed && flush > 2 ? "deal" + skewed.applyAsInt(flush == 20 ? 200 : 4) : "")
+                  .setDeclaredValue(URL, isMixed ? flush + "/" + index : "")
                   .build()
                   .withSavedAtMs(DAY_START_MS + 1_000_000);
             })

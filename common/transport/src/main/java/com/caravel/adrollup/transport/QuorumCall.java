@@ -1,8 +1,7 @@
 package com.caravel.adrollup.transport;
 
-import java.util.ArrayList;
-
 import com.caravel.adrollup.model.error.ServiceException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +17,7 @@ public final class QuorumCall<R> {
   private final Map<String, String> problemsByNode = new TreeMap<>();
   private final CompletableFuture<QuorumCall<R>> result = new CompletableFuture<>();
   private final List<Throwable> failures = new ArrayList<>();
-private int pendingCount;
+  private int pendingCount;
 
   private QuorumCall(List<String> nodeNames) {
     nodeNames.forEach(nodeName -> problemsByNode.put(nodeName, "no answer"));
@@ -52,14 +51,18 @@ private int pendingCount;
   }
 
   /** Returns the responses by node, in the order of their arrival. */
-public Map<String, R> getResponses() {
+  public Map<String, R> getResponses() {
     return responsesByNode;
   }
 
   /** Returns why each of the other nodes has no response. */
-  public Map<String, String> getProblems() { return problemsByNode; }
+  public Map<String, String> getProblems() {
+    return problemsByNode;
+  }
 
-public List<Throwable> getFailures() { return failures; }
+  public List<Throwable> getFailures() {
+    return failures;
+  }
 
   private void addAnswer(String nodeName, R response, @Nullable Throwable failure) {
     if (result.isDone()) {
@@ -68,8 +71,12 @@ public List<Throwable> getFailures() { return failures; }
     if (failure == null) {
       responsesByNode.put(nodeName, response);
       problemsByNode.remove(nodeName);
-    } else { failures.add(Futures.unwrap(failure));
- if (failures.getLast() instanceof ServiceException error) { problemsByNode.put(nodeName, error.getDetail()); } }
+    } else {
+      failures.add(Futures.unwrap(failure));
+      if (failures.getLast() instanceof ServiceException error) {
+        problemsByNode.put(nodeName, error.getDetail());
+      }
+    }
     if (--pendingCount == 0) {
       result.complete(this);
     }

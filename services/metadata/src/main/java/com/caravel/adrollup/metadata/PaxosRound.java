@@ -1,8 +1,7 @@
 package com.caravel.adrollup.metadata;
 
-import com.caravel.adrollup.transport.QuorumCall;
-
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.QuorumCall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,10 @@
 package com.caravel.adrollup.metadata;
 
-import com.caravel.adrollup.transport.QuorumCall;
-
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.QuorumCall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

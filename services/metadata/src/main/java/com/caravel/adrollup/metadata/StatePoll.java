@@ -1,9 +1,8 @@
 package com.caravel.adrollup.metadata;
 
-import com.caravel.adrollup.transport.QuorumCall;
-
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.QuorumCall;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,11 @@
 package com.caravel.adrollup.metadata;
 
-import com.caravel.adrollup.simulation.SimulatedNetwork;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.SimulatedDisk;
+import com.caravel.adrollup.simulation.SimulatedNetwork;
 import com.caravel.adrollup.transport.DiskReserve;
 import java.io.IOException;
 import java.util.List;
@@ -129,16 +128,23 @@ class MetadataLogTest {
   }
 
   @Test
-  void readFindsAnEntryThatOnlyItsProposerKnowsAsCommitted() throws IOException { startCluster(1);
- VOTERS.subList(1, 3).forEach(name -> cluster.simulation.getNetwork().addLatencyMs("central-1", name, 80));
-    var _ = cluster.getLog("central-1").writeRevisions(0, List.of(), List.of(LogCluster.createRevision(KIND, "a", 0, "a")));
-    cluster.simulation.runUntil(() -> !cluster.getLog("central-1").getView().documents().listIds(KIND).isEmpty(), 5_000);
+  void readFindsAnEntryThatOnlyItsProposerKnowsAsCommitted() throws IOException {
+    startCluster(1);
+    VOTERS
+        .subList(1, 3)
+        .forEach(name -> cluster.simulation.getNetwork().addLatencyMs("central-1", name, 80));
+    var _ =
+        cluster
+            .getLog("central-1")
+            .writeRevisions(0, List.of(), List.of(LogCluster.createRevision(KIND, "a", 0, "a")));
+    cluster.simulation.runUntil(
+        () -> !cluster.getLog("central-1").getView().documents().listIds(KIND).isEmpty(), 5_000);
     killNode("central-1");
-    
-    
- assertThat(cluster.getLog("central-2").getView().documents().listIds(KIND)).isEmpty();
- cluster.simulation.getNetwork().addLatencyMs("central-1", "central-2", -80);
- assertThat(cluster.readContents("central-2", KIND)).containsExactly("a"); }
+
+    assertThat(cluster.getLog("central-2").getView().documents().listIds(KIND)).isEmpty();
+    cluster.simulation.getNetwork().addLatencyMs("central-1", "central-2", -80);
+    assertThat(cluster.readContents("central-2", KIND)).containsExactly("a");
+  }
 
   /** central-2 accepts, loses its disk and recovers, all before central-1 accepts. */
   @Test
@@ -147,7 +153,10 @@ class MetadataLogTest {
     Topology initial = cluster.getTopology();
     SimulatedNetwork network = cluster.simulation.getNetwork();
     network.setRequestsBlocked("central-1", "central-3", true);
-    var _ = cluster.getLog("central-1").publishTopology(initial.withSettings(initial.settings().with("marker", "1")));
+    var _ =
+        cluster
+            .getLog("central-1")
+            .publishTopology(initial.withSettings(initial.settings().with("marker", "1")));
     // The poll, and then the request for promises, wait for central-3.
     cluster.simulation.runFor(MetadataProtocol.STRAGGLER_TIMEOUT_MS * 7 / 4);
     cluster.simulation.getMachine("central-1").setDiskStalled(true);
@@ -159,11 +168,13 @@ class MetadataLogTest {
     cluster.simulation.runFor(500);
 
     Topology other = initial.withSettings(initial.settings().with("marker", "2"));
-    assertThat(cluster.simulation.await(cluster.getLog("central-3").publishTopology(other))).isTrue();
+    assertThat(cluster.simulation.await(cluster.getLog("central-3").publishTopology(other)))
+        .isTrue();
     assertThat(cluster.getEnvironment("central-1").topology()).isEqualTo(initial);
   }
 
-  @Test void commitsACatalogOf100000EntriesAndCopiesItToAnEmptyNode() throws IOException {
+  @Test
+  void commitsACatalogOf100000EntriesAndCopiesItToAnEmptyNode() throws IOException {
     startCluster(1);
     killNode("central-3");
     for (int version = 1; version <= 2; version++) {

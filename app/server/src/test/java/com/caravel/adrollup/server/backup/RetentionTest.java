@@ -169,7 +169,9 @@ class RetentionTest {
                     .nodes
                     .createRequest(
                         "central-1",
-                        TopologyFeature.TOPOLOGY_PATH + "?discard_unbilled=" + (change instanceof UpdateSettings),
+                        TopologyFeature.TOPOLOGY_PATH
+                            + "?discard_unbilled="
+                            + (change instanceof UpdateSettings),
                         cluster.nodes.createToken(Scope.ADMIN))
                     .header("Content-Type", "application/json")
                     .PUT(HttpRequest.BodyPublishers.ofByteArray(body));

@@ -1,19 +1,19 @@
 package com.caravel.adrollup.export.report;
 
-import java.util.concurrent.CompletableFuture;
-import com.caravel.adrollup.transport.Endpoint;
 import com.caravel.adrollup.model.error.ErrorCategory;
-import com.caravel.adrollup.transport.Futures;
-import com.caravel.adrollup.transport.Lane;
-import java.util.List;
-import java.util.Map;
-import com.caravel.adrollup.transport.Message;
-import com.caravel.adrollup.transport.NodeEnvironment;
-import java.util.Objects;
-import java.util.function.Predicate;
-import com.caravel.adrollup.transport.QuorumCall;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.query.session.SessionErrors;
+import com.caravel.adrollup.transport.Endpoint;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.QuorumCall;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * The answers of a report's nodes to one request.
@@ -35,13 +35,32 @@ record ReportAnswers(List<ReportStatus> statuses, int answerCount, List<Throwabl
       Q request,
       Predicate<ReportStatus> isSufficient,
       long stragglerTimeoutMs) {
-    return Futures.composeOn(environment.loop(), () -> QuorumCall.callNodes(
+    return Futures.composeOn(
             environment.loop(),
-            nodeNames,
-            nodeName -> environment.rpc().call(nodeName, Lane.QUERY, endpoint, Message.of(request), ReportProtocol.TIMEOUT_MS).thenApply(Message::body),
-            lookups -> lookups.size() >= QUORUM && listStatuses(lookups).stream().anyMatch(isSufficient),
-            stragglerTimeoutMs))
-        .thenApply(call -> new ReportAnswers(listStatuses(call.getResponses()), call.getResponses().size(), call.getFailures()));
+            () ->
+                QuorumCall.callNodes(
+                    environment.loop(),
+                    nodeNames,
+                    nodeName ->
+                        environment
+                            .rpc()
+                            .call(
+                                nodeName,
+                                Lane.QUERY,
+                                endpoint,
+                                Message.of(request),
+                                ReportProtocol.TIMEOUT_MS)
+                            .thenApply(Message::body),
+                    lookups ->
+                        lookups.size() >= QUORUM
+                            && listStatuses(lookups).stream().anyMatch(isSufficient),
+                    stragglerTimeoutMs))
+        .thenApply(
+            call ->
+                new ReportAnswers(
+                    listStatuses(call.getResponses()),
+                    call.getResponses().size(),
+                    call.getFailures()));
   }
 
   /** Throws unless a quorum has answered. */
@@ -53,13 +72,19 @@ record ReportAnswers(List<ReportStatus> statuses, int answerCount, List<Throwabl
         .filter(failure -> SessionErrors.hasCategory(failure, ErrorCategory.OVERLOADED))
         .map(ServiceException.class::cast)
         .findFirst()
-        .orElseGet(() -> ServiceException.unavailable(
+        .orElseGet(
+            () ->
+                ServiceException.unavailable(
                     "report_unavailable",
-                    "Only %d of the report's nodes answered, expected at least %d".formatted(answerCount, QUORUM),
+                    "Only %d of the report's nodes answered, expected at least %d"
+                        .formatted(answerCount, QUORUM),
                     ReportProtocol.RETRY_AFTER_MS));
   }
 
   private static List<ReportStatus> listStatuses(Map<String, ReportProtocol.Lookup> lookupsByNode) {
-    return lookupsByNode.values().stream().map(ReportProtocol.Lookup::status).filter(Objects::nonNull).toList();
+    return lookupsByNode.values().stream()
+        .map(ReportProtocol.Lookup::status)
+        .filter(Objects::nonNull)
+        .toList();
   }
 }

@@ -58,22 +58,27 @@ final class CodeBatch {
         scan.readTupleCodes(buffers, group, row, count, codes[group.getIndex()]);
       }
 
-      scan.readTimesMs(buffers, row, count, measures[COUNT]);
-      convertToQuarters(
-          measures[COUNT],
-          count,
-          Grain.DAY.getCellStart(scan.getMinTimeMs()),
-          codes[Cuboid.TIME_AXIS]);
-      scan.readTypeCodes(buffers, row, count, types);
-      Arrays.fill(measures[COUNT], 0, count, 1);
-      for (int measure = 1; measure < measures.length; measure++) {
-        if (hasMeasure(measure)) {
-          scan.readMeasure(buffers, amounts.get(measure - 1), row, count, measures[measure]);
-        }
-      }
       size = count;
+      readCellsAndMeasures(scan, buffers, row);
       action.run();
       row += count;
+    }
+  }
+
+  /** Reads the quarter hours, types and measures of size raw rows from startRow. */
+  void readCellsAndMeasures(Scan scan, ReadBuffers buffers, int startRow) {
+    scan.readTimesMs(buffers, startRow, size, measures[COUNT]);
+    convertToQuarters(
+        measures[COUNT],
+        size,
+        Grain.DAY.getCellStart(scan.getMinTimeMs()),
+        codes[Cuboid.TIME_AXIS]);
+    scan.readTypeCodes(buffers, startRow, size, types);
+    Arrays.fill(measures[COUNT], 0, size, 1);
+    for (int measure = 1; measure < measures.length; measure++) {
+      if (hasMeasure(measure)) {
+        scan.readMeasure(buffers, amounts.get(measure - 1), startRow, size, measures[measure]);
+      }
     }
   }
 

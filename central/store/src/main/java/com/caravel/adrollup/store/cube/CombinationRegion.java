@@ -14,7 +14,7 @@ record CombinationRegion(
     this(
         condition,
         condition.dimensions().stream()
-            .map(dimension -> table.getLevel(dimension.getGroup().getIndex()))
+            .map(dimension -> table.getLevel(table.findAxis(dimension.getGroup())))
             .toList(),
         condition.termsByTuple().apply(table.section().file().getDictionary()));
   }

@@ -175,10 +175,12 @@ final class CubeBuilder implements Closeable {
     List<SectionInput> sections = listSections(zones);
     findSummedParts(sections);
     List<LevelCodes> axes = numberValues(sections);
+    DeclaredAxes declared =
+        new DeclaredAxes(segments, storeDirectory.environment().topology().schema());
     for (SectionInput section : sections) {
-      addTask(
-          section.rowCount,
-          () -> startSection(section, new Translations(axes, section.midnightQuarter, null)));
+      Translations translations = new Translations(axes, section.midnightQuarter, null);
+      addTask(section.rowCount, () -> startSection(section, translations));
+      declared.addTasks(this, section, translations, file);
     }
     runRounds();
     List<long[]> directory = new ArrayList<>();
@@ -194,8 +196,10 @@ final class CubeBuilder implements Closeable {
         isScattered(),
         TableWriter.writeRows(file, CubeFile.DIRECTORY_COLUMN_COUNT, directory),
         levels,
+        Cuboid.LEVEL_MASKS,
         amounts,
-        plannedRowCount);
+        plannedRowCount,
+        declared.writeAxes(sections, file));
   }
 
   private List<SectionInput> listSections(AdvertiserZones zones) {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.Grain;
@@ -18,7 +19,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,7 @@ public final class CubeFile implements SummaryFile {
   /**
    * The footer. The levels are listed by axis.
    *
+   * @param levelMasks the dimensions of those levels; null before format version 6
    * @param amounts those of the {@link TreeFile}; null before format version 6, which has the
    *     built-in ones
    * @param plannedRowCount if the file sums other cubes, the mean row count of those that were
@@ -48,8 +52,22 @@ public final class CubeFile implements SummaryFile {
       boolean hasAllSections,
       TableLocation directory,
       List<List<TableLocation>> levels,
+      @Nullable List<List<Integer>> levelMasks,
       @Nullable List<Measure> amounts,
-      long plannedRowCount) {}
+      long plannedRowCount,
+      List<DeclaredAxis> declared) {
+    Metadata {
+      declared = Objects.requireNonNullElse(declared, List.of());
+    }
+  }
+
+  /** The levels of the files that do not record them. */
+  private static final List<List<Integer>> ORIGINAL_LEVEL_MASKS =
+      List.of(
+          List.of(0, 0x2, 0x6, 0xE),
+          List.of(0, 0x10, 0x30),
+          List.of(0, 0x100, 0x300),
+          List.of(0, 0x1000, 0x8000, 0x7000, 0xF000));
 
   /** Larger cubes are mostly base tables, of which queries read little. */
   private static final long MAX_HOT_BYTES = 64 << 20;
@@ -61,8 +79,21 @@ public final class CubeFile implements SummaryFile {
   private final TreeFile trees;
   private final Level[][] levels = new Level[DimensionGroup.COUNT][];
 
+  /** Set in the view of a {@link DeclaredAxis}. */
+  private final @Nullable DimensionGroup declaredGroup;
+
+  private final Map<DimensionGroup, CubeFile> declaredViews = new ConcurrentHashMap<>(0);
+
   private CubeFile(
       DataFile file, Metadata metadata, Dictionary stored, @Nullable Translation translation) {
+    List<List<Integer>> levelMasks =
+        Objects.requireNonNullElse(metadata.levelMasks(), ORIGINAL_LEVEL_MASKS);
+    if (!levelMasks.equals(Cuboid.LEVEL_MASKS)) {
+      throw new IllegalStateException(
+          "Cube %s has levelMasks=%s, but this release reads %s"
+              .formatted(file.getEntry().name(), levelMasks, Cuboid.LEVEL_MASKS));
+    }
+    declaredGroup = null;
     this.file = file;
     this.metadata = metadata;
     trees =
@@ -85,6 +116,23 @@ public final class CubeFile implements SummaryFile {
                   translation == null ? null : translation.getMapping(group),
                   isOrdered && Cuboid.isPrefix(axis, level)));
     }
+  }
+
+  private CubeFile(CubeFile whole, DeclaredAxis axis) {
+    file = whole.file;
+    metadata = whole.metadata;
+    trees = whole.trees;
+    dictionary = whole.dictionary;
+    declaredGroup = axis.group();
+    directory = Table.openDirectory(file.getSource(), axis.directory());
+    Arrays.setAll(levels, index -> whole.levels[index].clone());
+    Arrays.fill(
+        levels[DeclaredAxis.AXIS],
+        new Level(
+            DeclaredAxis.AXIS,
+            Table.open(file.getSource(), axis.tuples()),
+            null,
+            /* isAscending= */ true));
   }
 
   public static CubeFile open(StoreDirectory directory, FileEntry entry, Dictionary dictionary)
@@ -112,6 +160,28 @@ public final class CubeFile implements SummaryFile {
     return translation.getView(this, () -> new CubeFile(file, metadata, stored, translation));
   }
 
+  /**
+   * Returns a view of the tables by a declared group, or null if there are none. This file's codes
+   * must not be translated.
+   */
+  public @Nullable CubeFile findDeclaredTables(DimensionGroup group) {
+    for (DeclaredAxis axis : metadata.declared()) {
+      if (axis.group() == group) {
+        return declaredViews.computeIfAbsent(group, _ -> new CubeFile(this, axis));
+      }
+    }
+    return null;
+  }
+
+  /** Returns this file, and then each result of {@link #findDeclaredTables}. */
+  public List<CubeFile> listViews() {
+    return Stream.concat(
+            Stream.of(this),
+            metadata.declared().stream()
+                .map(axis -> Objects.requireNonNull(findDeclaredTables(axis.group()))))
+        .toList();
+  }
+
   @Override
   public DataFile getFile() {
     return file;
@@ -133,12 +203,19 @@ public final class CubeFile implements SummaryFile {
    */
   public List<ByteRange> listStubRanges() {
     List<ByteRange> ranges = new ArrayList<>();
-    Stream.concat(Stream.of(metadata.directory()), metadata.levels().stream().flatMap(List::stream))
+    Stream.of(
+            Stream.of(metadata.directory()),
+            metadata.levels().stream().flatMap(List::stream),
+            metadata.declared().stream()
+                .flatMap(axis -> Stream.of(axis.directory(), axis.tuples())))
+        .flatMap(tables -> tables)
         .forEach(
             table -> ranges.add(new ByteRange(table.offset(), table.offset() + table.length())));
     ReadBuffers buffers = new ReadBuffers();
-    for (int row = 0; row < directory.getRowCount(); row++) {
-      SmallTables.collectRanges(readSection(buffers, row, /* advertiser= */ 0), ranges);
+    for (CubeFile view : listViews()) {
+      for (int row = 0; row < view.directory.getRowCount(); row++) {
+        SmallTables.collectRanges(view.readSection(buffers, row, /* advertiser= */ 0), ranges);
+      }
     }
     return ranges;
   }
@@ -155,7 +232,29 @@ public final class CubeFile implements SummaryFile {
 
   /** Returns whether every section that reports count has tables, however small it is. */
   boolean hasAllSections() {
-    return metadata.hasAllSections();
+    return metadata.hasAllSections() && declaredGroup == null;
+  }
+
+  int findAxis(DimensionGroup group) {
+    return group == declaredGroup ? DeclaredAxis.AXIS : group.getIndex();
+  }
+
+  DimensionGroup getGroup(int axis) {
+    return axis == DeclaredAxis.AXIS && declaredGroup != null
+        ? declaredGroup
+        : DimensionGroup.ALL.get(axis);
+  }
+
+  /** Returns the dimensions of a table of cuboid. A declared one has no name or type in a file. */
+  List<Dimension> listDimensions(Cuboid cuboid) {
+    return cuboid.getDimensions().stream()
+        .map(
+            dimension ->
+                declaredGroup != null && dimension == DeclaredAxis.REPLACED_DIMENSION
+                    ? Dimension.ofDeclared(
+                        declaredGroup.toString(), declaredGroup, /* numeric= */ false)
+                    : dimension)
+        .toList();
   }
 
   TreeFile getTrees() {

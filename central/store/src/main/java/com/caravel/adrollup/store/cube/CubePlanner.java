@@ -16,6 +16,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Selects the tables that answer a request on one UTC day. Not thread-safe. */
 public final class CubePlanner {
@@ -62,12 +64,12 @@ public final class CubePlanner {
   public CubePlanner(ScanRequest request, long dayStartMs) {
     this.request = request;
     this.dayStartMs = dayStartMs;
-    keyMask = DimensionMask.createMask(request.dimensions());
+    keyMask = DeclaredAxis.createMask(request.dimensions());
     conjuncts =
         request.condition().getConjuncts().stream()
             .map(
                 conjunct ->
-                    new Conjunct(conjunct, DimensionMask.createMask(conjunct.getDimensions())))
+                    new Conjunct(conjunct, DeclaredAxis.createMask(conjunct.getDimensions())))
             .toList();
     omissions = listOmissions(conjuncts, keyMask);
     Arrays.fill(bucketEndsMs, Long.MIN_VALUE);
@@ -89,6 +91,20 @@ public final class CubePlanner {
       }
       timeMs = bucketEndMs;
     }
+  }
+
+  /**
+   * Returns the view of cube for a request with a declared dimension, or null. Those of a declared
+   * dimension have no other declared one, and no inventory.
+   */
+  public @Nullable CubeFile findDeclaredTables(CubeFile cube) {
+    List<DimensionGroup> groups =
+        Stream.concat(request.dimensions().stream(), request.condition().getDimensions().stream())
+            .map(Dimension::getGroup)
+            .filter(group -> group.isDeclared() || group == DimensionGroup.INVENTORY)
+            .distinct()
+            .toList();
+    return groups.size() == 1 ? cube.findDeclaredTables(groups.getFirst()) : null;
   }
 
   /** Returns the times in which a section without tables must be read from raw rows. */

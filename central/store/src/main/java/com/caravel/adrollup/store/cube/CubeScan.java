@@ -268,8 +268,9 @@ final class CubeScan implements Scan {
   public int @Nullable [] readTupleIndexes(
       ReadBuffers buffers, DimensionGroup group, int startRow, int rowCount, int[] target) {
     LeafReader leaf = LeafReader.of(buffers);
-    leaf.readCodes(group.getIndex(), leaf.seekRow(this, startRow), rowCount, target);
-    Level level = table.getLevel(group.getIndex());
+    int axis = table.findAxis(group);
+    leaf.readCodes(axis, leaf.seekRow(this, startRow), rowCount, target);
+    Level level = table.getLevel(axis);
     int[] tuples = level.findTuples(0);
     if (tuples == null) {
       level.convertToTuples(target, rowCount);

@@ -63,7 +63,7 @@ public record CubeSection(
         .map(
             table ->
                 new RollupSet.Cells(
-                    table.cuboid().getDimensions(),
+                    file.listDimensions(table.cuboid()),
                     table.typeCode(),
                     IntStream.range(0, table.getCells().getCellCount())
                         .mapToObj(table::getCellStartMs)

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.model.event.DimensionGroup;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,6 +35,10 @@ record CubeTable(CubeSection section, int entry, int typeCode, Cuboid cuboid, lo
     List<Stripe> stripes = new ArrayList<>();
     Stripe.collectStripes(page.getFile(), page, Region.Constant.ALL, stripes);
     return stripes;
+  }
+
+  int findAxis(DimensionGroup group) {
+    return section.file().findAxis(group);
   }
 
   Level getLevel(int axis) {

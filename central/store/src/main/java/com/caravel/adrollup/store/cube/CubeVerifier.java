@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Checks what plans rely on to skip rows of a cube: the order of codes, the bounds of tree nodes
@@ -46,6 +47,16 @@ public record CubeVerifier(CubeFile cube) {
   /** Checks that the codes of each level of group ascend with their values. */
   public void verifyLevels(DimensionGroup group) {
     int axis = group.getIndex();
+    for (CubeFile view : cube.listViews()) {
+      if (view.getGroup(axis).isDeclared()) {
+        Level codes = view.getLevel(axis, 0);
+        checkCondition(
+            Arrays.equals(
+                codes.readTuples(0, codes.getCodeCount()),
+                IntStream.range(0, codes.getCodeCount()).toArray()),
+            "order of codes");
+      }
+    }
     for (int level = 0; level < Cuboid.countLevels(axis); level++) {
       List<Dimension> dimensions = Cuboid.listDimensions(axis, level);
       Level codes = cube.getLevel(axis, level);
@@ -62,17 +73,24 @@ public record CubeVerifier(CubeFile cube) {
 
   /** Checks a section of advertiser, whose raw rows are rawScans. */
   public void verifySection(int sectionId, long advertiser, List<Scan> rawScans) {
-    CubeSection section = cube.findSection(new ReadBuffers(), sectionId, advertiser);
-    if (section == null) {
-      checkCondition(rawScans.isEmpty() || !cube.hasAllSections(), "list of sections");
-      return;
-    }
-    long properties = computeProperties(rawScans);
-    checkCondition((section.properties() & properties) == properties, "section property");
-    IndexPage roots = new IndexPage();
-    for (CubeTable table : section.readTables(roots, 0)) {
-      roots.selectEntry(table.entry());
-      verifyNode(roots);
+    ReadBuffers buffers = new ReadBuffers();
+    List<CubeSection> sections =
+        cube.listViews().stream()
+            .flatMap(view -> Stream.ofNullable(view.findSection(buffers, sectionId, advertiser)))
+            .toList();
+    checkCondition(
+        rawScans.isEmpty()
+            || !cube.hasAllSections()
+            || cube.findSection(buffers, sectionId, advertiser) != null,
+        "list of sections");
+    long properties = sections.isEmpty() ? 0 : computeProperties(rawScans);
+    for (CubeSection section : sections) {
+      checkCondition((section.properties() & properties) == properties, "section property");
+      IndexPage roots = new IndexPage();
+      for (CubeTable table : section.readTables(roots, 0)) {
+        roots.selectEntry(table.entry());
+        verifyNode(roots);
+      }
     }
   }
 

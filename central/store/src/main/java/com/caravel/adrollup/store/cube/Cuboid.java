@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 /**
  * The detail of one table of a cube: a level on each of five axes. The first four axes are the
  * dimension groups, whose levels are sets of dimensions. The fifth is time, whose levels are the
- * {@link TimeCells}. Files store a cuboid's id, so the order of the levels must never change.
+ * {@link TimeCells}. Files store a cuboid's id, and are refused if their levels differ.
  */
 public final class Cuboid {
   static final int TIME_AXIS = DimensionGroup.COUNT;
@@ -27,6 +27,15 @@ public final class Cuboid {
               List.of(Dimension.AD_FORMAT),
               List.of(Dimension.DEVICE, Dimension.OS, Dimension.BROWSER),
               DimensionGroup.CLIENT.getDimensions()));
+
+  /**
+   * The {@link DimensionMask} of each level, by axis. A file records them, since they define its
+   * ids.
+   */
+  static final List<List<Integer>> LEVEL_MASKS =
+      LEVELS.stream()
+          .map(levels -> levels.stream().map(DimensionMask::createMask).toList())
+          .toList();
 
   /** All cuboids by id. Each precedes those that cover it. */
   static final List<Cuboid> ALL =

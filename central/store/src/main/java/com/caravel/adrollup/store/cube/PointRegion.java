@@ -55,7 +55,7 @@ final class PointRegion implements Region {
    */
   private static void narrowBounds(
       RowCondition.Coordinate coordinate, CubeTable table, int[] bounds, BitSet present) {
-    int axis = coordinate.dimension().getGroup().getIndex();
+    int axis = table.findAxis(coordinate.dimension().getGroup());
     List<int[]> tuples = coordinate.tuplesByValue().apply(table.section().file().getDictionary());
     int[][] codesByValue = new int[tuples.size()][];
     for (int point = present.nextSetBit(0);

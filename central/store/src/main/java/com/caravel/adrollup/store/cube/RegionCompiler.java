@@ -1,6 +1,5 @@
 package com.caravel.adrollup.store.cube;
 
-import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.RowCondition;
 import com.caravel.adrollup.store.TupleSet;
 import com.caravel.adrollup.store.column.PackedColumn;
@@ -73,7 +72,7 @@ final class RegionCompiler {
         yield Region.Ranges.ofCodes(Cuboid.TIME_AXIS, cells).restrictTo(root);
       }
       case RowCondition.Values values -> {
-        Level level = table.getLevel(values.dimension().getGroup().getIndex());
+        Level level = table.getLevel(table.findAxis(values.dimension().getGroup()));
         TupleSet tuples = values.tupleSets().apply(table.section().file().getDictionary());
         Region.Ranges ranges = findRanges(new Key(level, tuples), table, root);
         yield new Region.Members(
@@ -174,7 +173,7 @@ final class RegionCompiler {
             .section()
             .file()
             .getDictionary()
-            .getTupleCount(DimensionGroup.ALL.get(key.level().getAxis()));
+            .getTupleCount(table.section().file().getGroup(key.level().getAxis()));
     return codeCount >= tupleCount / 64 && table.rowCount() >= tupleCount / MAX_TUPLES_PER_ROW;
   }
 

@@ -10,6 +10,7 @@ import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.segment.TableScan;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +109,12 @@ final class SectionInput {
     return new RowLayout(amounts, measureMasksByType[typeCode]);
   }
 
+  /** Returns a layout for the events of all types. */
+  synchronized RowLayout getCommonLayout() {
+    return new RowLayout(
+        amounts, Arrays.stream(measureMasksByType).reduce(0, (first, second) -> first | second));
+  }
+
   synchronized long countEvents(int typeCode) {
     return countsByType[typeCode];
   }
@@ -118,13 +125,23 @@ final class SectionInput {
 
   /** Appends the page of the tables, smallest first, and adds its directory row, if it has any. */
   synchronized void writeTables(ByteSink file, List<long[]> directory) throws IOException {
-    if (!roots.isEmpty()) {
-      roots.sort(
-          Comparator.comparingLong((TreeNode root) -> root.rowCount)
-              .thenComparingInt(root -> root.tag));
-      directory.add(new long[] {sectionId, file.getPosition(), roots.size(), properties});
+    writeTables(roots, file, directory);
+  }
+
+  /** Works like the other overload, for the tables of a {@link DeclaredAxis}. */
+  synchronized void writeTables(List<TreeNode> tables, ByteSink file, List<long[]> directory)
+      throws IOException {
+    if (!tables.isEmpty()) {
+      directory.add(new long[] {sectionId, file.getPosition(), tables.size(), properties});
       ByteOutput output = new ByteOutput();
-      IndexPage.writePage(roots, file.getPosition(), output);
+      IndexPage.writePage(
+          tables.stream()
+              .sorted(
+                  Comparator.comparingLong((TreeNode root) -> root.rowCount)
+                      .thenComparingInt(root -> root.tag))
+              .toList(),
+          file.getPosition(),
+          output);
       output.drainTo(file);
     }
   }

@@ -8,7 +8,6 @@ import com.caravel.adrollup.store.RollupSet;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.archive.ArchivedFile;
 import com.caravel.adrollup.store.cube.CubeFile;
-import com.caravel.adrollup.store.cube.CubeSection;
 import com.caravel.adrollup.store.cube.CubeVerifier;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.rollup.Rollup;
@@ -24,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Lists every stored rollup beside its raw rows, for reconciliation. */
 public final class RollupSets {
@@ -88,10 +88,15 @@ public final class RollupSets {
   private static RollupSet createSet(
       Partition partition, int sectionId, ReadBuffers buffers, boolean checksLevels) {
     long advertiser = Sections.getAdvertiser(partition.getDictionary(), sectionId);
-    CubeSection section =
-        partition.rollups() instanceof CubeFile cube
-            ? cube.findSection(buffers, sectionId, advertiser)
-            : null;
+    List<RollupSet.Cells> tables = new ArrayList<>();
+    if (partition.rollups() instanceof CubeFile cube) {
+      cube.listViews().stream()
+          .flatMap(view -> Stream.ofNullable(view.findSection(buffers, sectionId, advertiser)))
+          .forEach(section -> tables.addAll(section.listRollups()));
+    }
+    partition
+        .findRollups(buffers, sectionId, advertiser, 0)
+        .forEach(rollup -> tables.add(describeRollup(rollup)));
     List<Scan> rawScans = new ArrayList<>();
     for (Segment segment : partition.segments()) {
       segment.addScan(
@@ -107,11 +112,7 @@ public final class RollupSets {
         advertiser,
         List.copyOf(partition.getMeasures()),
         rawScans,
-        section != null
-            ? section.listRollups()
-            : partition.findRollups(buffers, sectionId, advertiser, 0).stream()
-                .map(RollupSets::describeRollup)
-                .toList(),
+        tables,
         () ->
             partition.rollups() instanceof CubeFile cube
                 ? new CubeVerifier(cube).findFault(sectionId, advertiser, rawScans, checksLevels)

@@ -40,6 +40,8 @@ final class ScanPlanner {
   /** False if only raw rows have the detail that the request needs. */
   private final boolean mayReadSums;
 
+  private final boolean readsDeclaredDimensions;
+
   private final Function<StoreDictionary, Optional<Translation>> translations;
   private final ReadBuffers buffers = new ReadBuffers();
   private final List<Scan> scans = new ArrayList<>();
@@ -51,9 +53,9 @@ final class ScanPlanner {
     translations = translator.prepareRequest(request);
     this.retention = retention;
     this.request = request;
-    mayReadSums =
-        request.detail() != ScanRequest.Detail.EVENTS && !request.readsDeclaredDimensions();
-    mayMixTypes = mayReadSums && request.detail() == ScanRequest.Detail.SUMS;
+    mayReadSums = request.detail() != ScanRequest.Detail.EVENTS;
+    readsDeclaredDimensions = request.readsDeclaredDimensions();
+    mayMixTypes = request.detail() == ScanRequest.Detail.SUMS && !readsDeclaredDimensions;
     dimensionMask =
         DimensionMask.createMask(request.dimensions())
             | DimensionMask.createMask(request.condition().getDimensions());
@@ -183,16 +185,17 @@ final class ScanPlanner {
       addRollups(partition, day.cover(), sectionId, advertiser);
       return;
     }
+    CubeFile view = null;
+    if (partition.rollups() instanceof CubeFile cube && mayReadSums) {
+      view =
+          readsDeclaredDimensions
+              ? day.cubes().findDeclaredTables(cube)
+              : translateCube(cube, partition.getDictionary());
+    }
     List<TimeRange> rawRanges =
-        partition.rollups() instanceof CubeFile cube && mayReadSums
-            ? day.cubes()
-                .planSection(
-                    translateCube(cube, partition.getDictionary()),
-                    buffers,
-                    sectionId,
-                    advertiser,
-                    scans)
-            : day.cubes().listNeededRanges();
+        view == null
+            ? day.cubes().listNeededRanges()
+            : day.cubes().planSection(view, buffers, sectionId, advertiser, scans);
     rawRanges.forEach(
         range -> addRawRows(partition, sectionId, advertiser, range.fromMs(), range.toMs()));
   }
