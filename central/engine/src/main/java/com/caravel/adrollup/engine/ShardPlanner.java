@@ -88,7 +88,9 @@ final class ShardPlanner {
               ? ScanRequest.Detail.EVENTS
               : query.readsEventType() ? ScanRequest.Detail.SUMS_BY_TYPE : ScanRequest.Detail.SUMS,
           condition,
-          nonZeroSums.stream().map(Metric::getMeasure).collect(Collectors.toSet()));
+          nonZeroSums.contains(Metric.EVENTS)
+              ? Set.of()
+              : nonZeroSums.stream().map(Metric::getMeasure).collect(Collectors.toSet()));
     }
   }
 

@@ -128,6 +128,6 @@ public final class ServingService {
   }
 
   private boolean isEnabled() {
-    return ServingSettings.areTablesEnabled(environment.topology());
+    return environment.settings().get(ServingSettings.ENABLED);
   }
 }

@@ -12,8 +12,12 @@ import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.query.ReportQueryParser;
+import com.caravel.adrollup.model.query.RequestContext;
+import com.caravel.adrollup.model.query.RequestValue;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.model.topology.TopologyBuilder;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.output.JsonReportWriter;
 import com.caravel.adrollup.query.result.Report;
@@ -195,6 +199,11 @@ final class ServingCluster {
         });
   }
 
+  void publishSchema(Schema schema) {
+    topology = new TopologyBuilder(topology).setSchema(schema).build();
+    runOnNodes(_ -> true, node -> node.environment().topologyStore().install(topology));
+  }
+
   /** Publishes a topology with other settings, and has each store apply {@code retention}. */
   void changeSettings(UnaryOperator<Settings> change, Retention retention) {
     topology = topology.withSettings(change.apply(topology.settings()));
@@ -248,7 +257,12 @@ final class ServingCluster {
   ObjectNode executeRequest(String nodeName, JsonNode request) {
     return formatReport(
         simulation.await(
-            getNode(nodeName).queries().execute(ReportQueryParser.parseQuery(request.toString()))));
+            getNode(nodeName)
+                .queries()
+                .execute(
+                    ReportQueryParser.parseQuery(
+                        new RequestValue("", request),
+                        RequestContext.NONE.withSchema(topology.schema())))));
   }
 
   /**
@@ -263,7 +277,7 @@ final class ServingCluster {
     assertThat((Object) answer.deepCopy().remove(varyingFields))
         .as("request=%s", request)
         .isEqualTo(shardAnswer.remove(varyingFields));
-    ReferenceReport expected = new ReferenceReport(request);
+    ReferenceReport expected = new ReferenceReport(request, Map.of(), topology.schema());
     winningEvents.forEach(expected::addEvent);
     if (!request.has("compare")) {
       assertThat(RowComparison.findDifference(expected.getRows(), answer.path("rows")))

@@ -76,7 +76,7 @@ final class QueryContext {
     conditionPredicates =
         scans.getCondition().getConjuncts().stream().map(RowPredicate::compileCondition).toList();
     List<Metric> nonZeroSums = aggregation.selection().scope().nonZeroSums();
-    if (!nonZeroSums.isEmpty()) {
+    if (!nonZeroSums.isEmpty() && !nonZeroSums.contains(Metric.EVENTS)) {
       predicates.addFirst(RowPredicate.matchAnyNonZero(nonZeroSums));
     }
     if (aggregation.selection().restrictsHashes()) {

@@ -123,6 +123,9 @@ final class SumLayout {
 
   /** Returns whether {@code sum} is not 0 in the group at {@code offset}. */
   boolean isNonZero(Metric sum, long[] sums, int offset) {
+    if (sum == Metric.EVENTS) {
+      return readSum(sums, offset, EVENTS_COLUMN) != 0;
+    }
     int column = getColumn(sum);
     int limbs = countLimbs(sum);
     long value = sums[offset + column];

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,23 +78,19 @@ public record GroupSelection(
 
   /**
    * Selects all groups of rows that need not be real events, such as the corrections of a sealed
-   * day without that day's rows. A group is present if any of its five sums is not 0, whatever its
-   * counts. No other selection is valid for such rows, and their groups must be added to the rows
-   * that they correct before any {@code having}, bound or ranking.
+   * day without that day's rows. A group is present if any of {@code sums} is not 0. No other
+   * selection is valid for such rows, and their groups must be added to the rows that they correct
+   * before any {@code having}, bound or ranking.
    */
-  public static GroupSelection ofSignedGroups(int maxRowCount) {
+  public static GroupSelection ofSignedGroups(List<Metric> sums, int maxRowCount) {
     return new GroupSelection(
         Kind.UNORDERED,
         maxRowCount,
         0,
         GroupHash.LIMIT,
         List.of(),
-        new QueryShape(
-            Stream.concat(Metric.SUMS.stream(), Stream.of(Metric.EVENTS)).toList(),
-            List.of(),
-            List.of(),
-            ReportQuery.NO_LIMIT),
-        new RowScope(List.of(), Metric.SUMS, ""),
+        new QueryShape(sums, List.of(), List.of(), ReportQuery.NO_LIMIT),
+        new RowScope(List.of(), sums, ""),
         null);
   }
 

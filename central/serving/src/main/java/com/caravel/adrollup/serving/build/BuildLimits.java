@@ -25,6 +25,9 @@ public record BuildLimits(
   public static final BuildLimits DEFAULT =
       new BuildLimits(8, 512L << 20, 128 << 20, 8192, Leaf.MAX_KEY_COUNT, 512);
 
+  private static final long MAX_DENSE_BYTES = 80 << 20;
+  private static final int DENSE_COPY_COUNT = 5;
+
   public BuildLimits {
     if (maxDictionaryBytes > TupleList.MAX_BYTES || leafKeyCount > Leaf.MAX_KEY_COUNT) {
       throw new IllegalArgumentException(
@@ -34,9 +37,9 @@ public record BuildLimits(
     }
   }
 
-  /** Returns the most rows that are summed in one piece. Up to four copies of them exist. */
-  long maxDenseRowCount() {
-    return Math.min(1 << 21, maxRowBytes / 200);
+  /** Returns the most rows of {@code stride} words that are summed in one piece. */
+  long getMaxDenseRowCount(int stride) {
+    return Math.min(MAX_DENSE_BYTES, maxRowBytes / DENSE_COPY_COUNT) / Long.BYTES / stride;
   }
 
   public BuildLimits withBytesPerEvent(double newBytesPerEvent) {

@@ -1,6 +1,6 @@
 package com.caravel.adrollup.serving.build;
 
-import com.caravel.adrollup.serving.table.SumSpec;
+import com.caravel.adrollup.serving.table.StoredSum;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -16,7 +16,7 @@ final class HeavyKeys {
   private final int maxKeyCount;
   private final long maxEntryCount;
   private final SectionTotals section;
-  private final long[] maxOmittedSums = new long[SumSpec.INPUT_SUMS.size()];
+  private final long[] maxOmittedSums = new long[StoredSum.BUILT_IN_COUNT];
   private final Queue<Candidate> candidates =
       new PriorityQueue<>(Comparator.comparingDouble(Candidate::weight));
   private long entryCount;
@@ -45,7 +45,7 @@ final class HeavyKeys {
     double weight =
         Math.max(
             (double) sums[offset] / section.eventCount,
-            sums[offset + SumSpec.COST_INDEX] / Math.max(1, section.totalCost));
+            sums[offset + StoredSum.COST_NUMBER] / Math.max(1, section.totalCost));
     if (weight <= omittedWeight) {
       omitSums(sums, offset);
       return;

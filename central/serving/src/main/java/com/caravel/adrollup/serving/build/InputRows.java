@@ -4,7 +4,9 @@ import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.LongIndex;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.serving.table.Axis;
+import com.caravel.adrollup.serving.table.StoredSum;
 import com.caravel.adrollup.serving.table.TablePartition;
 import com.caravel.adrollup.serving.table.TableSpec;
 import com.caravel.adrollup.serving.table.TupleFormat;
@@ -27,7 +29,8 @@ import java.util.stream.Stream;
  * @param tuples the values of each of {@link #listKeyAxes}, which need not be distinct
  * @param keys for each of those axes, each row's index in its tuples; then a column of quarter
  *     hours since the epoch; and one of event type codes
- * @param sums a column for each of {@link SumSpec#INPUT_SUMS}
+ * @param sums by {@link StoredSum#number}, the built-in sums and any others up to the last that is
+ *     not all 0
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record InputRows(int rowCount, List<TupleList> tuples, int[][] keys, long[][] sums) {
@@ -69,11 +72,18 @@ public record InputRows(int rowCount, List<TupleList> tuples, int[][] keys, long
     }
     keys.add(events.stream().mapToInt(event -> findCell(event.eventTimeMs())).toArray());
     keys.add(events.stream().mapToInt(event -> event.type().getCode()).toArray());
-    long[][] sums = {
-      events.stream().mapToLong(_ -> 1).toArray(),
-      events.stream().mapToLong(Event::costMicros).toArray(),
-      events.stream().mapToLong(Event::revenueMicros).toArray()
-    };
+    int sumCount =
+        events.stream()
+            .flatMap(event -> event.declared().listAmounts().stream())
+            .mapToInt(amount -> amount.getAmountNumber() + 2)
+            .reduce(StoredSum.BUILT_IN_COUNT, Math::max);
+    long[][] sums = new long[sumCount][];
+    Arrays.setAll(
+        sums,
+        sum ->
+            events.stream()
+                .mapToLong(event -> sum == 0 ? 1 : event.getMeasure(Measure.ofAmount(sum - 1)))
+                .toArray());
     return new InputRows(events.size(), tuples, keys.toArray(int[][]::new), sums);
   }
 

@@ -135,7 +135,7 @@ final class LargeRollupWriter {
     private void writeParts(List<PackedRows> parts, int level) throws IOException {
       List<PackedRows> denseParts = new ArrayList<>();
       for (PackedRows part : parts) {
-        if (part.count() > limits.maxDenseRowCount()) {
+        if (part.count() > limits.getMaxDenseRowCount(layout.stride)) {
           writePart(part, _ -> {}, level);
         } else if (part.count() > 0) {
           denseParts.add(part);

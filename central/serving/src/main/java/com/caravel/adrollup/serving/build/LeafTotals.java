@@ -2,6 +2,7 @@ package com.caravel.adrollup.serving.build;
 
 import com.caravel.adrollup.serving.table.Block;
 import com.caravel.adrollup.serving.table.Leaf;
+import com.caravel.adrollup.serving.table.StoredSum;
 import com.caravel.adrollup.serving.table.TableFile;
 import java.util.Arrays;
 
@@ -58,7 +59,8 @@ final class LeafTotals {
       }
       block.readLongs(Leaf.FIRST_SUM_COLUMN + sum, 0, entryCount, values);
       // A coarse sum depends on how the input was grouped.
-      long weight = table.getMetadata().sums().get(sum).coarse() ? 0 : 1;
+      StoredSum stored = table.getMetadata().sums().get(sum);
+      long weight = stored.coarse() ? 0 : 1;
       for (int entry = 0; entry < entryCount; entry++) {
         int key = positions[entry] & ((1 << keyBits) - 1);
         cumulativeSums[sum][key] += values[entry];
@@ -66,7 +68,8 @@ final class LeafTotals {
         fingerprints[typeIndex][key] +=
             weight
                 * values[entry]
-                * Fingerprints.hashSlot(typeCode, firstCell + (positions[entry] >>> keyBits), sum);
+                * Fingerprints.hashSlot(
+                    typeCode, firstCell + (positions[entry] >>> keyBits), stored.number());
       }
     }
     return positions[entryCount - 1] >>> keyBits < leaf.getEndCell(chunk);

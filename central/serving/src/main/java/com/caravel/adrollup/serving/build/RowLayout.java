@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.build;
 
+import com.caravel.adrollup.serving.table.StoredSum;
 import com.caravel.adrollup.store.column.BitPacking;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +21,7 @@ final class RowLayout {
   final List<AxisCodes> axes;
   final int typeCount;
   final int cellCount;
+  final List<StoredSum> sums;
   final int sumCount;
 
   /** Also the index of the slot's word. */
@@ -31,11 +33,12 @@ final class RowLayout {
   private final int[] shifts;
   private final long[] masks;
 
-  RowLayout(List<AxisCodes> axes, int typeCount, int cellCount, int sumCount) {
+  RowLayout(List<AxisCodes> axes, int typeCount, int cellCount, List<StoredSum> sums) {
     this.axes = axes;
     this.typeCount = typeCount;
     this.cellCount = cellCount;
-    this.sumCount = sumCount;
+    this.sums = sums;
+    sumCount = sums.size();
     words = new int[axes.size()];
     shifts = new int[axes.size()];
     masks = new long[axes.size()];

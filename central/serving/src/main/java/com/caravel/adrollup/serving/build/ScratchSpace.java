@@ -14,6 +14,9 @@ import java.util.Objects;
  * temporary files, whose pages the kernel can evict. Thread-safe.
  */
 final class ScratchSpace implements AutoCloseable {
+  /** Closing an arena pauses every thread, so smaller arrays are left to the collector. */
+  private static final long MAX_COLLECTED_BYTES = 1 << 20;
+
   private final Disk disk;
   private final String path;
   private final IdentityHashMap<MemorySegment, Runnable> releaseActions = new IdentityHashMap<>();
@@ -30,6 +33,12 @@ final class ScratchSpace implements AutoCloseable {
       MappedFile file = disk.mapTemporary(path, byteCount);
       MemorySegment segment = file.segment();
       releaseActions.put(segment, file::close);
+      return segment;
+    }
+    if (byteCount <= MAX_COLLECTED_BYTES) {
+      MemorySegment segment = Arena.ofAuto().allocate(byteCount, Long.BYTES);
+      freeMemoryBytes -= byteCount;
+      releaseActions.put(segment, () -> freeMemoryBytes += byteCount);
       return segment;
     }
     Arena arena = Arena.ofShared();

@@ -1,11 +1,16 @@
 package com.caravel.adrollup.serving.build;
 
 import com.caravel.adrollup.serving.table.Section;
-import com.caravel.adrollup.serving.table.SumSpec;
+import com.caravel.adrollup.serving.table.StoredSum;
 
 /** What the input has of one advertiser so far. Not thread-safe. */
 final class SectionTotals {
   final long advertiser;
+
+  /** Has the bit of the number of each sum that is not 0 in some row. */
+  int usedSumMask;
+
+  int maxTypeCode;
   long eventCount;
   long rowCount;
   double magnitude;
@@ -25,12 +30,14 @@ final class SectionTotals {
     }
     eventCount = Math.addExact(eventCount, count);
     rowCount++;
+    maxTypeCode = Math.max(maxTypeCode, typeIndex);
     nonZeroMask |= Section.getMaskBit(typeIndex, 0);
     for (int sum = 1; sum < sums.length; sum++) {
       double amount = (double) sums[sum][row];
       magnitude += Math.abs(amount);
-      totalCost += sum == SumSpec.COST_INDEX ? amount : 0;
-      nonNegative &= amount >= 0;
+      usedSumMask |= amount == 0 ? 0 : 1 << sum;
+      totalCost += sum == StoredSum.COST_NUMBER ? amount : 0;
+      nonNegative &= amount >= 0 || sum >= StoredSum.BUILT_IN_COUNT;
       nonZeroMask |= amount == 0 ? 0 : Section.getMaskBit(typeIndex, sum);
     }
   }
@@ -45,6 +52,6 @@ final class SectionTotals {
   }
 
   boolean hasCoarseSums() {
-    return magnitude >= SumSpec.MIN_COARSE_MAGNITUDE;
+    return magnitude >= StoredSum.MIN_COARSE_MAGNITUDE;
   }
 }

@@ -177,7 +177,7 @@ final class SectionWriter {
   private void writeSubset(
       int id, RowSet source, RowSet.RowPredicate predicate, long rowCount, int level)
       throws IOException {
-    if (rowCount <= limits.maxDenseRowCount()) {
+    if (rowCount <= limits.getMaxDenseRowCount(layout.stride)) {
       Rows rows = getBuffer(level).reserveRows(rowCount, 0);
       AtomicLong count = new AtomicLong();
       source.visitChunks(
@@ -213,7 +213,8 @@ final class SectionWriter {
   private RowSet writeRollup(
       int id, RowSet source, Consumer<Rows> keyMapper, @Nullable HeavyKeys heavyKeys, int level)
       throws IOException {
-    if (source instanceof PackedRows packed && packed.count() > limits.maxDenseRowCount()) {
+    if (source instanceof PackedRows packed
+        && packed.count() > limits.getMaxDenseRowCount(layout.stride)) {
       LargeRollupWriter.Result result =
           largeWriter.writeRollup(lattice.listDepths(id), packed, keyMapper, heavyKeys);
       rollups.add(result.rollup());

@@ -3,12 +3,11 @@ package com.caravel.adrollup.serving.build;
 import com.caravel.adrollup.engine.result.LongIndex;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.EventType;
-import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.serving.table.Axis;
 import com.caravel.adrollup.serving.table.Block;
 import com.caravel.adrollup.serving.table.BlockWriter;
 import com.caravel.adrollup.serving.table.Section;
-import com.caravel.adrollup.serving.table.SumSpec;
+import com.caravel.adrollup.serving.table.StoredSum;
 import com.caravel.adrollup.serving.table.TableFile;
 import com.caravel.adrollup.serving.table.TableMetadata;
 import com.caravel.adrollup.serving.table.TableSpec;
@@ -33,18 +32,7 @@ import java.util.stream.Stream;
  * Closing it before {@link #finishTable} deletes the file.
  */
 public final class TableFileBuilder implements Closeable {
-  private static final List<EventType> TYPES = EventType.BUILT_IN;
-
-  /** The exact sums, then the coarse ones. */
-  private static final List<SumSpec> ALL_SUMS =
-      Stream.concat(
-              SumSpec.INPUT_SUMS.stream().map(sum -> new SumSpec(sum, false)),
-              SumSpec.INPUT_SUMS.stream()
-                  .filter(Metric::isAmount)
-                  .map(sum -> new SumSpec(sum, true)))
-          .toList();
-
-  /** A staged block has these two columns, then one for each axis, then {@link #ALL_SUMS}. */
+  /** A staged block has these two columns, then one for each axis, then the input's sums. */
   private static final int ADVERTISER_COLUMN = 0;
 
   private static final int SLOT_COLUMN = 1;
@@ -96,7 +84,7 @@ public final class TableFileBuilder implements Closeable {
     int[] sections = Arrays.stream(rows.listAdvertisers()).mapToInt(this::findSection).toArray();
     int blockSize = Math.min(PackedRows.MAX_BLOCK_ROW_COUNT, rows.rowCount());
     int firstSumColumn = FIRST_AXIS_COLUMN + axes.size();
-    long[][] columns = new long[firstSumColumn + ALL_SUMS.size()][blockSize];
+    long[][] columns = new long[firstSumColumn + rows.sums().length][blockSize];
     int firstCell = InputRows.findCell(spec.fromMs());
     int cellCount = spec.countCells();
     for (int start = 0; start < rows.rowCount(); start += blockSize) {
@@ -106,10 +94,9 @@ public final class TableFileBuilder implements Closeable {
         int typeIndex = rows.getTypeCodes()[row];
         int section = sections[rows.keys()[0][row]];
         int cell = rows.getCells()[row] - firstCell;
-        if (cell < 0 || cell >= cellCount || typeIndex >= TYPES.size()) {
+        if (cell < 0 || cell >= cellCount) {
           throw new IllegalArgumentException(
-              "A row of typeCode=%d in cell=%d is outside the span or the types of %s"
-                  .formatted(typeIndex, cell, spec));
+              "A row in cell=%d is outside the span of %s".formatted(cell, spec));
         }
         totals.get(section).addRow(rows.sums(), row, typeIndex);
         columns[ADVERTISER_COLUMN][index] = section;
@@ -121,13 +108,8 @@ public final class TableFileBuilder implements Closeable {
               tupleIds[axis][rows.keys()[axis + 1][start + index]];
         }
       }
-      for (int sum = 0; sum < ALL_SUMS.size(); sum++) {
-        long[] values = rows.sums()[SumSpec.INPUT_SUMS.indexOf(ALL_SUMS.get(sum).metric())];
-        boolean isCoarse = ALL_SUMS.get(sum).coarse();
-        for (int index = 0; index < count; index++) {
-          long value = values[start + index];
-          columns[firstSumColumn + sum][index] = isCoarse ? SumSpec.toCoarseValue(value) : value;
-        }
+      for (int sum = 0; sum < rows.sums().length; sum++) {
+        System.arraycopy(rows.sums()[sum], start, columns[firstSumColumn + sum], 0, count);
       }
       stagingCodec.writeColumns(columns, count, stagedRows);
     }
@@ -140,10 +122,10 @@ public final class TableFileBuilder implements Closeable {
    */
   public void finishTable(byte[] attachment) throws IOException {
     for (SectionTotals section : totals) {
-      if (section.magnitude >= SumSpec.MAX_MAGNITUDE) {
+      if (section.magnitude >= StoredSum.MAX_MAGNITUDE) {
         throw new TableTooLargeException(
             "The absolute amounts of advertiser=%d total %g, expected less than %g"
-                .formatted(section.advertiser, section.magnitude, SumSpec.MAX_MAGNITUDE),
+                .formatted(section.advertiser, section.magnitude, StoredSum.MAX_MAGNITUDE),
             null,
             false);
       }
@@ -205,11 +187,14 @@ public final class TableFileBuilder implements Closeable {
     for (Axis axis : axes) {
       codes.add(new AxisCodes(axis, interners.removeFirst().getTuples(), writer));
     }
-    boolean hasCoarseSums = totals.stream().anyMatch(SectionTotals::hasCoarseSums);
-    List<SumSpec> sums = ALL_SUMS.stream().filter(sum -> hasCoarseSums || !sum.coarse()).toList();
-    RowLayout layout = new RowLayout(codes, TYPES.size(), spec.countCells(), sums.size());
+    List<StoredSum> sums = listSums();
+    int typeCount =
+        totals.stream()
+            .mapToInt(section -> section.maxTypeCode + 1)
+            .reduce(EventType.BUILT_IN_COUNT, Math::max);
+    RowLayout layout = new RowLayout(codes, typeCount, spec.countCells(), sums);
     List<? extends RowSet> rows =
-        stagedRows.count() > limits.maxDenseRowCount()
+        stagedRows.count() > limits.getMaxDenseRowCount(layout.stride)
             ? packSections(layout)
             : sortSections(layout);
     stagedRows.releaseRows();
@@ -225,11 +210,30 @@ public final class TableFileBuilder implements Closeable {
     return new TableMetadata(
         spec,
         axes,
-        TYPES,
+        IntStream.range(0, typeCount).mapToObj(EventType::fromCode).toList(),
         sums,
         codes.stream().map(axis -> axis.locations).toList(),
         writer.writeRows(sections.stream().map(Section::toRow).toList()),
         writer.writeBlock(new long[0][], 0, attachment, attachment.length));
+  }
+
+  /** Returns the exact sums, then the coarse ones if any section needs those. */
+  private List<StoredSum> listSums() {
+    int usedMask =
+        totals.stream()
+            .mapToInt(section -> section.usedSumMask)
+            .reduce(0, (left, right) -> left | right);
+    List<StoredSum> exact =
+        IntStream.range(0, StoredSum.MAX_COUNT)
+            .filter(number -> number < StoredSum.BUILT_IN_COUNT || ((usedMask >>> number) & 1) != 0)
+            .mapToObj(number -> new StoredSum(number, false))
+            .toList();
+    return totals.stream().noneMatch(SectionTotals::hasCoarseSums)
+        ? exact
+        : Stream.concat(
+                exact.stream(),
+                exact.stream().skip(1).map(sum -> new StoredSum(sum.number(), true)))
+            .toList();
   }
 
   /**
@@ -314,17 +318,28 @@ public final class TableFileBuilder implements Closeable {
         int sum = word - layout.keyWordCount - 1;
         if (word < layout.keyWordCount) {
           readKeys(word, count);
+        } else if (sum < 0) {
+          block.readLongs(SLOT_COLUMN, 0, count, words);
         } else {
-          block.readLongs(
-              sum < 0 ? SLOT_COLUMN : FIRST_AXIS_COLUMN + axes.size() + sum, 0, count, words);
+          readSums(layout.sums.get(sum), count);
         }
-        boolean isCoarse = sum >= 0 && ALL_SUMS.get(sum).coarse();
         for (int row = 0; row < count; row++) {
-          chunk.setWord(
-              row, word, isCoarse && !totals.get(sections[row]).hasCoarseSums() ? 0 : words[row]);
+          chunk.setWord(row, word, words[row]);
         }
       }
       return chunk;
+    }
+
+    private void readSums(StoredSum sum, int count) {
+      int column = FIRST_AXIS_COLUMN + axes.size() + sum.number();
+      if (column >= block.getColumnCount()) {
+        Arrays.fill(words, 0, count, 0);
+        return;
+      }
+      block.readLongs(column, 0, count, words);
+      for (int row = 0; sum.coarse() && row < count; row++) {
+        words[row] = totals.get(sections[row]).hasCoarseSums() ? sum.convertValue(words[row]) : 0;
+      }
     }
 
     private void readKeys(int word, int count) {

@@ -289,7 +289,7 @@ final class SealReader {
     }
 
     private CompletableFuture<Message<ExportResponse>> requestPage(Source source, Cursor cursor) {
-      if (!ServingSettings.areTablesEnabled(environment.topology())) {
+      if (!environment.settings().get(ServingSettings.ENABLED)) {
         throw new CancellationException("Serving tables were turned off");
       }
       return Steps.callWithRetries(

@@ -391,6 +391,6 @@ public final class TableMaintainer {
   }
 
   private boolean isEnabled() {
-    return ServingSettings.areTablesEnabled(environment.topology());
+    return environment.settings().get(ServingSettings.ENABLED);
   }
 }

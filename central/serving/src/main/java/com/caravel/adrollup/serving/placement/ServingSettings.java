@@ -1,7 +1,6 @@
 package com.caravel.adrollup.serving.placement;
 
 import com.caravel.adrollup.model.settings.Setting;
-import com.caravel.adrollup.model.topology.Topology;
 import java.util.List;
 
 /** The cluster settings of serving tables. */
@@ -43,10 +42,5 @@ public final class ServingSettings {
       case "false" -> false;
       default -> throw new IllegalArgumentException("expected true or false");
     };
-  }
-
-  /** A table has only the built-in event types, so a declared one turns all tables off. */
-  public static boolean areTablesEnabled(Topology topology) {
-    return topology.settings().get(ENABLED) && !topology.schema().hasDeclaredTypes();
   }
 }

@@ -45,9 +45,8 @@ final class ServingPlanner implements SourcePlanner {
 
   private boolean mayReadTables(ReportQuery query) {
     TimeRange range = TablePlan.getWholeCells(query);
-    return ServingSettings.areTablesEnabled(context.environment().topology())
+    return context.environment().settings().get(ServingSettings.ENABLED)
         && (query.advertiser() != null || MultiAdvertiserPlan.supportsQuery(query))
-        && !query.usesDeclaredFields()
         && range.fromMs() < range.toMs()
         && TableEngine.supportsQuery(query);
   }

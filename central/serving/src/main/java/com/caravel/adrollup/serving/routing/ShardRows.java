@@ -18,10 +18,12 @@ import com.caravel.adrollup.serving.shard.UncoveredRows;
 import com.caravel.adrollup.store.ScanSource;
 import com.caravel.adrollup.store.StoreSnapshot;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,9 +82,14 @@ record ShardRows(
       int maxCount,
       Cancellation cancellation,
       JobControl control) {
+    List<Metric> sums =
+        Stream.of(Metric.SUMS, List.of(Metric.EVENTS), query.getRequiredSums())
+            .flatMap(Collection::stream)
+            .distinct()
+            .toList();
     ReportQuery deltaQuery =
         query.toBuilder()
-            .metrics(Metric.SUMS)
+            .metrics(sums)
             .having(List.of())
             .orderBy(List.of())
             .limit(ReportQuery.NO_LIMIT)
@@ -99,14 +106,18 @@ record ShardRows(
             plan ->
                 (plan.getStats().getTotalRowCount() == 0
                         ? noGroups
-                        : executeDelta(plan, maxCount, cancellation, control))
+                        : executeDelta(
+                            plan,
+                            GroupSelection.ofSignedGroups(sums, maxCount),
+                            cancellation,
+                            control))
                     .whenComplete((_, _) -> plan.close()));
   }
 
   private CompletableFuture<PartialResult> executeDelta(
-      ShardPlan plan, int maxCount, Cancellation cancellation, JobControl control) {
+      ShardPlan plan, GroupSelection selection, Cancellation cancellation, JobControl control) {
     return engine
-        .execute(plan, GroupSelection.ofSignedGroups(maxCount), cancellation, control)
+        .execute(plan, selection, cancellation, control)
         .thenCompose(
             groups ->
                 engine

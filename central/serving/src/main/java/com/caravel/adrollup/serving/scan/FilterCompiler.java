@@ -2,7 +2,6 @@ package com.caravel.adrollup.serving.scan;
 
 import com.caravel.adrollup.engine.result.KeyRestriction;
 import com.caravel.adrollup.engine.result.RowScope;
-import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.query.CombinationList;
 import com.caravel.adrollup.model.query.DerivedKey;
 import com.caravel.adrollup.model.query.DimensionKey;
@@ -29,12 +28,12 @@ import java.util.stream.Stream;
  *
  * @param rowCount about how many keys and entries the report reads without pruning
  */
-record FilterCompiler(QueryAxes axes, long rowCount) {
+record FilterCompiler(ReportQuery query, QueryAxes axes, long rowCount) {
   /** Testing a stored value costs about as much as adding this many tuples to a set. */
   private static final int CODES_PER_VALUE_TEST = 16;
 
   /** Returns the conjunction of {@code filter} and the restrictions of {@code scope} to values. */
-  KeyFilter.Junction compileFilter(ReportQuery query, RowScope scope) {
+  KeyFilter.Junction compileFilter(RowScope scope) {
     List<KeyFilter> conjuncts = new ArrayList<>(List.of(compileNode(query.filter(), false)));
     for (KeyRestriction restriction : scope.restrictions()) {
       if (restriction.relation() == KeyRestriction.Relation.IN) {
@@ -61,7 +60,8 @@ record FilterCompiler(QueryAxes axes, long rowCount) {
       }
       case Filter.TypeIn types -> {
         QueryAxes.Column column = axes.findColumn(DerivedKey.TYPE);
-        List<String> names = types.types().stream().map(EventType::getApiName).toList();
+        List<String> names =
+            types.types().stream().map(type -> QueryAxes.findTypeName(query, type)).toList();
         yield createSet(column, findTexts(column.values(), names), negated);
       }
       case Filter.Leaf leaf -> {

@@ -15,7 +15,7 @@ import com.caravel.adrollup.model.query.SortKey;
 import com.caravel.adrollup.model.query.TimeGrain;
 import com.caravel.adrollup.serving.table.Axis;
 import com.caravel.adrollup.serving.table.Rollup;
-import com.caravel.adrollup.serving.table.SumSpec;
+import com.caravel.adrollup.serving.table.StoredSum;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Collections;
@@ -161,7 +161,7 @@ final class IcebergSearch {
 
   /** Returns the most that the keys outside the icebergs can add to one coarser group. */
   private double computeSlack(ScanPlan bounds) {
-    int sumIndex = Math.max(0, SumSpec.INPUT_SUMS.indexOf(sum));
+    int sumIndex = StoredSum.findNumber(sum);
     double[] slacksByTime = new double[bounds.axes.getDictionary(QueryAxes.TIME).getCodeCount()];
     for (Source source : bounds.sources) {
       double slack =

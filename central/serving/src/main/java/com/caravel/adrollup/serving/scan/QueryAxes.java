@@ -1,6 +1,7 @@
 package com.caravel.adrollup.serving.scan;
 
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.query.DerivedKey;
 import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.query.GroupKey;
@@ -56,7 +57,8 @@ final class QueryAxes {
         List.of(DerivedKey.TYPE),
         List.of(false),
         sources,
-        (source, tuple) -> writeText(source.getType(source.typeIndexes[0]).getApiName(), tuple));
+        (source, tuple) ->
+            writeText(findTypeName(query, source.getType(source.typeIndexes[0])), tuple));
     addTimeAxis(query, sources.stream().map(source -> source.runs).distinct().toList());
     for (Axis axis : Axis.listAxes(query.getRequiredDimensions())) {
       int index = dictionaries.size();
@@ -69,6 +71,13 @@ final class QueryAxes {
       dictionaries.add(union.dictionary());
       keys.add(axis.dimensions().stream().map(DimensionKey::new).toList());
     }
+  }
+
+  /** Only a report by type needs the names, which its schema may be too old to have. */
+  static String findTypeName(ReportQuery query, EventType type) {
+    return query.groupBy().contains(DerivedKey.TYPE)
+        ? query.schema().getTypeName(type)
+        : type.toString();
   }
 
   static void writeText(String text, ByteOutput target) {

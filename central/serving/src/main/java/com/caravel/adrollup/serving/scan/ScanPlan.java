@@ -8,18 +8,20 @@ import com.caravel.adrollup.engine.result.PlanProfile;
 import com.caravel.adrollup.engine.result.SumColumn;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.SortKey;
-import com.caravel.adrollup.serving.table.SumSpec;
+import com.caravel.adrollup.serving.table.StoredSum;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What one call reads, and how it codes, filters and orders its groups. Immutable. */
@@ -62,8 +64,8 @@ final class ScanPlan {
     axes = new QueryAxes(query, sources, context.unions);
     keys = new GroupKeys(query.groupBy(), axes);
     filter =
-        new FilterCompiler(axes, Source.estimateRowCount(sources))
-            .compileFilter(query, selection.scope());
+        new FilterCompiler(query, axes, Source.estimateRowCount(sources))
+            .compileFilter(selection.scope());
     hashPredicate = selection.restrictsHashes() ? new HashPredicate(selection) : null;
 
     Set<Metric> sums = new TreeSet<>(Set.of(Metric.EVENTS));
@@ -71,7 +73,11 @@ final class ScanPlan {
     sums.addAll(selection.scope().nonZeroSums());
     List<PartialResult> deltaRows = DeltaRows.selectRows(deltas, query, selection, sums);
     context.memory.reserve(2 * deltaRows.stream().mapToLong(PartialResult::estimateByteSize).sum());
-    layout = new SumColumns(sums, needsWideSums(sources, deltaRows, sums));
+    layout =
+        new SumColumns(
+            sums,
+            needsWideSums(sources, deltaRows, sums),
+            hasOtherEvents(sources, deltaRows, sums));
     sources.forEach(source -> source.mapSums(layout));
     delta = new DeltaRows(deltaRows, keys, layout);
     profile =
@@ -101,13 +107,12 @@ final class ScanPlan {
 
   private SortField createField(SortKey sortKey) {
     if (sortKey.field() instanceof Metric metric) {
-      boolean readsAmount =
-          metric.getNumerator().isAmount()
-              || (metric.isRatio() && metric.getDenominator().isAmount());
+
       boolean startsAtZero =
           !sortKey.descending()
               && selection.scope().nonZeroSums().isEmpty()
-              && (!readsAmount || profile.nonNegative());
+              && !metric.mayBeNegativeUnchecked()
+              && (!metric.dependsOnAmounts() || profile.nonNegative());
       return new SortField.Measured(
           metric,
           layout.createReader(metric),
@@ -146,6 +151,28 @@ final class ScanPlan {
     return new Cutoff(fields, values);
   }
 
+  /** Returns false only if {@code sums} has the built-in counts, and they count every event. */
+  private static boolean hasOtherEvents(
+      List<Source> sources, List<PartialResult> deltas, Set<Metric> sums) {
+    List<Metric> counts = Metric.SUMS.subList(0, EventType.BUILT_IN_COUNT);
+    return !sums.containsAll(counts)
+        || sums.stream().anyMatch(Metric::isDeclared)
+        || sources.stream().anyMatch(source -> source.sumTargets.length > counts.size())
+        || deltas.stream().anyMatch(ScanPlan::hasDeclaredTypes);
+  }
+
+  private static boolean hasDeclaredTypes(PartialResult rows) {
+    SumColumn events = rows.getSums(Metric.EVENTS);
+    SumColumn impressions = rows.getSums(Metric.IMPRESSIONS);
+    SumColumn clicks = rows.getSums(Metric.CLICKS);
+    SumColumn conversions = rows.getSums(Metric.CONVERSIONS);
+    return IntStream.range(0, rows.getRowCount())
+        .anyMatch(
+            row ->
+                events.getLong(row)
+                    != impressions.getLong(row) + clicks.getLong(row) + conversions.getLong(row));
+  }
+
   /** Returns whether a sum may exceed 64 bits, or throws if even the coarse columns may fail. */
   private static boolean needsWideSums(
       List<Source> sources, List<PartialResult> deltas, Set<Metric> sums) {
@@ -155,9 +182,9 @@ final class ScanPlan {
       magnitude += source.section.magnitude();
       coarseError += source.section.getMaxCoarseError();
     }
-    List<Metric> amounts = sums.stream().filter(Metric::isAmount).toList();
+    List<Metric> amounts = sums.stream().filter(Metric::dependsOnAmounts).toList();
     for (PartialResult delta : deltas) {
-      coarseError += Math.scalb((double) delta.getRowCount(), SumSpec.COARSE_SHIFT - 1);
+      coarseError += Math.scalb((double) delta.getRowCount(), StoredSum.COARSE_SHIFT - 1);
       for (Metric amount : amounts) {
         SumColumn column = delta.getSums(amount);
         for (int row = 0; row < delta.getRowCount(); row++) {
@@ -168,7 +195,7 @@ final class ScanPlan {
     if (amounts.isEmpty() || magnitude < MAX_NARROW_MAGNITUDE) {
       return false;
     }
-    if (magnitude >= SumSpec.MAX_MAGNITUDE || coarseError >= MAX_NARROW_MAGNITUDE) {
+    if (magnitude >= StoredSum.MAX_MAGNITUDE || coarseError >= MAX_NARROW_MAGNITUDE) {
       throw new ServiceException(
           ErrorCategory.TOO_LARGE,
           "query_memory_exceeded",

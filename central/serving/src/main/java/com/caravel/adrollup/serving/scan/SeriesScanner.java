@@ -54,7 +54,7 @@ final class SeriesScanner {
   private int[] targets = new int[0];
 
   /** Has the bit of each of {@link #keySums} that may not be 0. */
-  private int usedSumMask;
+  private long usedSumMask;
 
   SeriesScanner(Leaf leaf, KeySelection selection) {
     this.leaf = leaf;
@@ -216,7 +216,7 @@ final class SeriesScanner {
       if (targets[sum] >= 0 && !entries.isZero(Leaf.FIRST_SUM_COLUMN + sum)) {
         entries.readLongs(Leaf.FIRST_SUM_COLUMN + sum, start, end - start, values);
         long[] totals = keySums[sum];
-        usedSumMask |= 1 << sum;
+        usedSumMask |= 1L << sum;
         for (int entry = start; entry < end; entry++) {
           totals[positions[entry] & keyMask] += values[entry - start];
         }
@@ -232,7 +232,7 @@ final class SeriesScanner {
       if (targets[sum] >= 0 && !checkpoint.isZero(sum)) {
         checkpoint.readLongs(sum, 0, keyCount, values);
         long[] totals = keySums[sum];
-        usedSumMask |= 1 << sum;
+        usedSumMask |= 1L << sum;
         for (int key = 0; key < keyCount; key++) {
           totals[key] += sign * values[key];
         }
@@ -255,7 +255,7 @@ final class SeriesScanner {
     var _ =
         batch.findGroups(groups, count, hashPredicate, key -> keyHashes[key] + cellHashes[cell]);
     for (; usedSumMask != 0; usedSumMask &= usedSumMask - 1) {
-      int sum = Integer.numberOfTrailingZeros(usedSumMask);
+      int sum = Long.numberOfTrailingZeros(usedSumMask);
       batch.addValues(groups, targets[sum], keySums[sum]);
       Arrays.fill(keySums[sum], 0, leaf.getKeyCount(), 0);
     }

@@ -9,7 +9,7 @@ import com.caravel.adrollup.serving.dictionary.Translation;
 import com.caravel.adrollup.serving.table.Axis;
 import com.caravel.adrollup.serving.table.Rollup;
 import com.caravel.adrollup.serving.table.Section;
-import com.caravel.adrollup.serving.table.SumSpec;
+import com.caravel.adrollup.serving.table.StoredSum;
 import com.caravel.adrollup.serving.table.TableFile;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -153,11 +153,10 @@ final class Source {
     for (int typeIndex = 0; typeIndex < types.size(); typeIndex++) {
       long mask = nonZeroSums.isEmpty() ? Section.getMaskBit(typeIndex, 0) : 0;
       for (Metric sum : nonZeroSums) {
-        if (sum.isAmount()) {
-          int sumIndex = table.getMetadata().sums().indexOf(new SumSpec(sum, false));
-          mask |= Section.getMaskBit(typeIndex, sumIndex);
-        } else if (sum == Metric.EVENTS || sum == SumColumns.getCountMetric(types.get(typeIndex))) {
-          mask |= Section.getMaskBit(typeIndex, 0);
+        if (sum.dependsOnAmounts()
+            || sum == Metric.EVENTS
+            || SumColumns.countsType(sum, types.get(typeIndex))) {
+          mask |= Section.getMaskBit(typeIndex, StoredSum.findNumber(sum));
         }
       }
       if ((section.nonZeroMask() & mask) != 0) {

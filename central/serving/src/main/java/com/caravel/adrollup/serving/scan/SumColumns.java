@@ -5,10 +5,9 @@ import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.result.SumColumn;
 import com.caravel.adrollup.model.event.EventType;
-import com.caravel.adrollup.model.query.FieldNames;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.query.Metric;
-import com.caravel.adrollup.model.schema.Schema;
-import com.caravel.adrollup.serving.table.SumSpec;
+import com.caravel.adrollup.serving.table.StoredSum;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -31,19 +30,18 @@ final class SumColumns {
 
   private final int countColumnCount;
 
-  SumColumns(Set<Metric> sums, boolean wide) {
+  /** {@code hasOtherEvents} tells whether there may be events that no count of sums counts. */
+  SumColumns(Set<Metric> sums, boolean wide, boolean hasOtherEvents) {
     this.wide = wide;
-    for (EventType type : EventType.BUILT_IN) {
-      if (sums.contains(getCountMetric(type))) {
-        columns.add(new SumSpec(getCountMetric(type), false));
-      }
-    }
-    if (columns.size() < EventType.BUILT_IN_COUNT) {
+    sums.stream()
+        .filter(sum -> sum.hasMeasure() && sum.getMeasure().isCount())
+        .forEach(sum -> columns.add(new SumSpec(sum, false)));
+    if (hasOtherEvents) {
       columns.add(new SumSpec(Metric.EVENTS, false));
     }
     countColumnCount = columns.size();
     for (Metric sum : sums) {
-      if (sum.isAmount()) {
+      if (sum.dependsOnAmounts()) {
         columns.add(new SumSpec(sum, false));
         if (wide) {
           columns.add(new SumSpec(sum, true));
@@ -53,17 +51,26 @@ final class SumColumns {
     stride = columns.size();
   }
 
-  static Metric getCountMetric(EventType type) {
-    return FieldNames.of(Schema.BUILT_IN).getCountMetric(type);
+  /** Returns whether {@code sum} counts the events of {@code type}, and no others. */
+  static boolean countsType(Metric sum, EventType type) {
+    return sum.hasMeasure() && sum.getMeasure() == Measure.ofCount(type);
   }
 
   /** Returns, for each of a table's sums, the column to which events of type add it, or -1. */
-  int[] mapSums(List<SumSpec> storedSums, EventType type) {
-    int countColumn = columns.indexOf(new SumSpec(getCountMetric(type), false));
+  int[] mapSums(List<StoredSum> storedSums, EventType type) {
     int[] targets = new int[storedSums.size()];
-    targets[0] = countColumn < 0 ? countColumnCount - 1 : countColumn;
-    for (int sum = 1; sum < targets.length; sum++) {
-      targets[sum] = columns.indexOf(storedSums.get(sum));
+    Arrays.fill(targets, -1);
+    targets[0] = countColumnCount - 1;
+    for (int column = 0; column < stride; column++) {
+      SumSpec spec = columns.get(column);
+      int sum =
+          column < countColumnCount
+              ? (countsType(spec.metric(), type) ? 0 : -1)
+              : storedSums.indexOf(
+                  new StoredSum(StoredSum.findNumber(spec.metric()), spec.coarse()));
+      if (sum >= 0) {
+        targets[sum] = column;
+      }
     }
     return targets;
   }
@@ -103,7 +110,7 @@ final class SumColumns {
       long[] values = readColumn(column, sums, groupCount);
       result.put(
           metric,
-          wide && metric.isAmount()
+          wide && metric.dependsOnAmounts()
               ? SumSpec.combineColumns(values, readColumn(column + 1, sums, groupCount))
               : new SumColumn(values));
     }
@@ -142,9 +149,9 @@ final class SumColumns {
       // A non-zero multiple of 2^64 exceeds all rounding errors of the coarse column.
       return readSum(numeratorColumn, sums, offset) == 0
           && !(wide
-              && metric.isAmount()
+              && metric.dependsOnAmounts()
               && Math.abs(sums[offset + numeratorColumn + 1])
-                      >>> (Long.SIZE - 1 - SumSpec.COARSE_SHIFT)
+                      >>> (Long.SIZE - 1 - StoredSum.COARSE_SHIFT)
                   != 0);
     }
 

@@ -6,12 +6,14 @@ import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.serving.build.InputRows;
 import com.caravel.adrollup.serving.table.Axis;
+import com.caravel.adrollup.serving.table.StoredSum;
 import com.caravel.adrollup.serving.table.TupleFormat;
 import com.caravel.adrollup.serving.table.TupleList;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.StoreDictionary;
 import com.caravel.adrollup.store.column.ByteOutput;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +28,8 @@ final class RowChunk {
   static final int BYTES_PER_ROW = 192;
 
   private static final int MAX_VALUE_BYTES_PER_ROW = 32;
-  private static final List<Measure> AMOUNTS = List.of(Measure.COST_MICROS, Measure.REVENUE_MICROS);
+
+  private static final long[] ZEROS = new long[Scan.MAX_BATCH_ROW_COUNT];
 
   private final int maxRowCount;
   private final ReadBuffers buffers = new ReadBuffers();
@@ -35,7 +38,9 @@ final class RowChunk {
   private final int[] ints = new int[Scan.MAX_BATCH_ROW_COUNT];
   private final long[] longs = new long[Scan.MAX_BATCH_ROW_COUNT];
   private final int[][] keys;
-  private final long[][] sums;
+
+  /** It grows with the first value of a declared amount that is not 0. */
+  private final List<long[]> sums = new ArrayList<>();
 
   /** By group, numbers the tuple codes that were read. */
   private final Map<DimensionGroup, LongIndex> tupleIndexes = new HashMap<>();
@@ -48,8 +53,8 @@ final class RowChunk {
   RowChunk(List<Axis> keyAxes, int maxRowCount) {
     this.maxRowCount = maxRowCount;
     keys = new int[keyAxes.size() + InputRows.TIME_AND_TYPE_COLUMN_COUNT][maxRowCount];
-    sums = new long[1 + AMOUNTS.size()][maxRowCount];
-    Arrays.fill(sums[0], 1);
+    addSums(StoredSum.BUILT_IN_COUNT);
+    Arrays.fill(sums.getFirst(), 1);
     axes =
         IntStream.range(0, keyAxes.size())
             .mapToObj(index -> new AxisColumn(keyAxes.get(index).dimensions(), keys[index]))
@@ -66,9 +71,9 @@ final class RowChunk {
       return startRow;
     }
     dictionary = scan.getDictionary();
-    long maxValueBytes = Math.max(1 << 20, (long) MAX_VALUE_BYTES_PER_ROW * maxRowCount);
+
     int row = startRow;
-    while (row < scan.getRowCount() && rowCount < maxRowCount && valueBytes < maxValueBytes) {
+    while (row < scan.getRowCount() && !isFull()) {
       int count =
           Math.min(
               Math.min(scan.countBatchRows(buffers, row), scan.getRowCount() - row),
@@ -80,7 +85,19 @@ final class RowChunk {
   }
 
   InputRows toRows() {
-    return new InputRows(rowCount, axes.stream().map(axis -> axis.tuples).toList(), keys, sums);
+    return new InputRows(
+        rowCount,
+        axes.stream().map(axis -> axis.tuples).toList(),
+        keys,
+        sums.toArray(long[][]::new));
+  }
+
+  /** Long values, and each declared amount, shorten the chunk. */
+  private boolean isFull() {
+    long amountBytes = (long) Long.BYTES * rowCount * (sums.size() - StoredSum.BUILT_IN_COUNT);
+    return rowCount == maxRowCount
+        || valueBytes + amountBytes / 2
+            >= Math.max(1 << 20, (long) MAX_VALUE_BYTES_PER_ROW * maxRowCount);
   }
 
   private void addBatch(Scan scan, int startRow, int count) {
@@ -101,11 +118,21 @@ final class RowChunk {
     }
     scan.readTypeCodes(buffers, startRow, count, ints);
     System.arraycopy(ints, 0, keys[axes.size() + 1], rowCount, count);
-    for (int amount = 0; amount < AMOUNTS.size(); amount++) {
-      scan.readMeasure(buffers, AMOUNTS.get(amount), startRow, count, longs);
-      System.arraycopy(longs, 0, sums[1 + amount], rowCount, count);
+    // The rows decide, because this node's schema may be older than they are.
+    for (int amount = 0; amount < Measure.MAX_AMOUNT_COUNT; amount++) {
+      if (scan.readMeasure(buffers, Measure.ofAmount(amount), startRow, count, longs) > 0
+          && !Arrays.equals(longs, 0, count, ZEROS, 0, count)) {
+        addSums(2 + amount);
+        System.arraycopy(longs, 0, sums.get(1 + amount), rowCount, count);
+      }
     }
     rowCount += count;
+  }
+
+  private void addSums(int sumCount) {
+    while (sums.size() < sumCount) {
+      sums.add(new long[keys[0].length]);
+    }
   }
 
   /** The values of one axis, whose dimensions are all in one group. */

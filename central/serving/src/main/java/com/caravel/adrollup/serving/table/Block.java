@@ -62,6 +62,10 @@ public final class Block {
     return rowCount;
   }
 
+  public int getColumnCount() {
+    return columnCount;
+  }
+
   /** Returns the total length of all blocks that this object has loaded. */
   public long getReadByteCount() {
     return readByteCount;

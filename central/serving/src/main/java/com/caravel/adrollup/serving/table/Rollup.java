@@ -13,8 +13,8 @@ import java.util.stream.Stream;
  * @param keyCount the number of distinct combinations of tuples
  * @param entryCount the number of distinct combinations of key, quarter hour and type
  * @param omittedTypeMask has the bit of each event type's index that this rollup leaves out
- * @param maxOmittedSums for each of {@link SumSpec#INPUT_SUMS}, the largest total of a key that an
- *     iceberg leaves out; all 0 for other rollups
+ * @param maxOmittedSums for the count, cost and revenue, the largest total of a key that an iceberg
+ *     leaves out; all 0 for other rollups
  * @param depths the length of the prefix of each of the table's axes
  */
 public record Rollup(
@@ -25,7 +25,7 @@ public record Rollup(
     List<Long> maxOmittedSums,
     List<Integer> depths) {
   public static final List<Long> NO_OMITTED_SUMS =
-      Collections.nCopies(SumSpec.INPUT_SUMS.size(), 0L);
+      Collections.nCopies(StoredSum.BUILT_IN_COUNT, 0L);
 
   /** A row has the first four fields, then the depths, then the omitted sums. */
   private static final int FIRST_DEPTH_COLUMN = 4;

@@ -7,9 +7,9 @@ package com.caravel.adrollup.serving.table;
  *     at their full depth.
  * @param inputRowCount the number of rows that the builder received
  * @param magnitude the total of the absolute amounts of those rows
- * @param nonNegative true only if no event has a negative amount
- * @param nonZeroMask has bit {@code typeIndex * sumCount + sumIndex}, modulo 64, if that sum is not
- *     0 in some row of that type
+ * @param nonNegative true only if no event has a negative cost or revenue
+ * @param nonZeroMask has the {@link #getMaskBit} of each sum and type if that sum is not 0 in some
+ *     row of that type
  */
 public record Section(
     long advertiser,
@@ -19,18 +19,20 @@ public record Section(
     double magnitude,
     boolean nonNegative,
     long nonZeroMask) {
-  public static long getMaskBit(int typeIndex, int sumIndex) {
-    return 1L << (typeIndex * SumSpec.INPUT_SUMS.size() + sumIndex);
+  /** All declared amounts of a type share one bit. */
+  public static long getMaskBit(int typeIndex, int sumNumber) {
+    int bitsPerType = StoredSum.BUILT_IN_COUNT + 1;
+    return 1L << (typeIndex * bitsPerType + Math.min(sumNumber, bitsPerType - 1));
   }
 
   public boolean hasCoarseSums() {
-    return magnitude >= SumSpec.MIN_COARSE_MAGNITUDE;
+    return magnitude >= StoredSum.MIN_COARSE_MAGNITUDE;
   }
 
   /** Returns a bound on the error of any sum of this section's coarse column, after scaling. */
   public double getMaxCoarseError() {
     return hasCoarseSums()
-        ? Math.scalb((double) inputRowCount, SumSpec.COARSE_SHIFT - 1)
+        ? Math.scalb((double) inputRowCount, StoredSum.COARSE_SHIFT - 1)
         : magnitude;
   }
 

@@ -14,7 +14,7 @@ public record TableMetadata(
     TableSpec spec,
     List<Axis> axes,
     List<EventType> types,
-    List<SumSpec> sums,
+    List<StoredSum> sums,
     List<List<DictionaryCodec.Location>> dictionaries,
     long sectionsOffset,
     long attachmentOffset) {}
