@@ -24,6 +24,14 @@ cluster. CPU time is from the kernel's accounting, without the JIT compilers. Th
 The same versions in turn, with C2 for all code, took 18.8, 19.7 and 16.8 µs, and 3.47, 3.65 and 2.53. Their p99 was 37, 34 and 24 ms, and 143, 164 and 83.
 So the loop's change gains nothing measurable in CPU time by itself, and the p99 of such short runs shows mostly the machine's other load.
 
+The final code ran beside the old once more, at load averages above 100. Each cell has two consecutive periods of 10 to 12 s.
+
+| Requests | CPU µs per event: before | After | p50, ms: before | After | p99, ms: before | After |
+|---|---|---|---|---|---|---|
+| 5,000 events, 100,000 events/s | 4.3, 4.1 | 3.3, 3.2 | 22, 18 | 16, 14 | 225, 112 | 136, 81 |
+| 300 events, 29,000 events/s | 30.6, 28.8 | 25.6, 23.6 | 15, 10 | 12, 8 | 131, 49 | 135, 35 |
+| One event, 1,500 a second | 994, 1,142 | 938, 1,151 | 26, 24 | 31, 24 | 78, 55 | 91, 52 |
+
 ## Wrong guess
 
 Wake-ups were taken for the cost, at 18 µs each. Halving them saved a tenth. The time is in the code that follows a wake-up, which runs 30 times a second on
