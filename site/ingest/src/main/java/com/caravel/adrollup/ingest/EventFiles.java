@@ -71,6 +71,14 @@ public final class EventFiles {
     this.areFilesComplete = areFilesComplete;
   }
 
+  ReadOptions getOptions() {
+    return options;
+  }
+
+  EventFiles withOptions(ReadOptions newOptions) {
+    return new EventFiles(textFormat, charset, newOptions, areFilesComplete);
+  }
+
   /** Returns whether file has the extension of a supported format. */
   public static boolean hasKnownExtension(Path file) {
     return FILE_NAME.matcher(file.toString()).matches();

@@ -11,7 +11,9 @@ import com.caravel.adrollup.model.event.EventIds;
 import com.caravel.adrollup.model.event.Tuples;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,7 @@ public final class EventRecord {
   private final byte[][] stringSources = new byte[FIELD_COUNT][];
   private final int[] stringStarts = new int[FIELD_COUNT];
   private final char[] asciiChars = new char[64];
+  private final List<String> unknownNames = new ArrayList<>();
   private int stringByteCount;
 
   /** By field index: ABSENT, NULL or PRESENT. */
@@ -187,6 +190,9 @@ public final class EventRecord {
   }
 
   void rejectUnknownField(String name) {
+    if (unknownNames.size() < FIELD_COUNT) {
+      unknownNames.add(name);
+    }
     if (isRejected()) {
       return;
     }
@@ -218,6 +224,7 @@ public final class EventRecord {
     if (reason == null) {
       sink.acceptEvent(line, this);
     } else {
+      unknownNames.forEach(sink::noteUnknownField);
       sink.rejectRecord(new LineError(line, reason.code(), reason.detail()), recordText);
     }
     clear();
@@ -229,7 +236,10 @@ public final class EventRecord {
     Arrays.fill(values, 0, fieldCount, 0);
     Arrays.fill(states, 0, fieldCount, ABSENT);
     stringByteCount = 0;
-    rejection = null;
+    if (rejection != null) {
+      rejection = null;
+      unknownNames.clear();
+    }
   }
 
   /** Adds this event to builder. Valid only during {@link EventSink#acceptEvent}. */

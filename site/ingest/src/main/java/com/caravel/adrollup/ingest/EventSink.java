@@ -16,6 +16,9 @@ public interface EventSink {
     return false;
   }
 
+  /** Receives the name of a field that is neither known nor ignored, before its rejection. */
+  default void noteUnknownField(String name) {}
+
   /** Receives a valid event. The event object is reused after the call returns. */
   void acceptEvent(long line, EventRecord event);
 

@@ -47,6 +47,12 @@ final class ParquetEventReader {
     FileMetaData projection;
     try (FileChannel channel = FileChannel.open(file)) {
       ParquetFooter footer = callLibrary(() -> new ParquetFooter(channel));
+      for (ParquetFooter.Column source : footer.getColumns()) {
+        InputColumn column = InputColumn.fromName(source.getName(), options);
+        if (column.field() == null && !column.isIgnored() && source.isScalar()) {
+          sink.noteUnknownField(source.getName());
+        }
+      }
       columns = mapColumns(footer.getColumns(), options);
       projection =
           callLibrary(

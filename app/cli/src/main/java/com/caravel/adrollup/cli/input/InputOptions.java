@@ -7,6 +7,7 @@ import com.caravel.adrollup.ingest.InputFormat;
 import com.caravel.adrollup.ingest.LineEnding;
 import com.caravel.adrollup.ingest.Quoting;
 import com.caravel.adrollup.ingest.ReadOptions;
+import com.caravel.adrollup.model.schema.Schema;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
@@ -80,16 +81,16 @@ public final class InputOptions {
   public LoadInputs findInputs(
       List<Path> paths, @Nullable Path rejectedFile, PrintWriter errorOutput) throws IOException {
 
-    return LoadInputs.findInputs(
-        paths,
-        rejectedFile,
-        schema ->
-            new EventFiles(
-                format,
-                charset,
-                valueOptions.createReadOptions(schema, quoting, lineEnding, columnNames),
-                areFilesComplete),
-        errorOutput);
+    return LoadInputs.findInputs(paths, rejectedFile, this::createReader, errorOutput);
+  }
+
+  /** Returns a reader of files that have the fields of schema. */
+  public EventFiles createReader(Schema schema) {
+    return new EventFiles(
+        format,
+        charset,
+        valueOptions.createReadOptions(schema, quoting, lineEnding, columnNames),
+        areFilesComplete);
   }
 
   /** Replaces the HTTP parameters that an error suggests with this command's options. */

@@ -2,11 +2,13 @@ package com.caravel.adrollup.cli.schema;
 
 import com.caravel.adrollup.cli.connection.ConnectionOptions;
 import com.caravel.adrollup.cli.connection.SchemaReader;
+import com.caravel.adrollup.cli.input.InputOptions;
 import com.caravel.adrollup.cli.topology.ChangeExecutor;
 import com.caravel.adrollup.cli.topology.ChangeOptions;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.control.TopologyRules;
 import com.caravel.adrollup.control.change.DeclareFields;
+import com.caravel.adrollup.ingest.FieldSampler;
 import com.caravel.adrollup.model.schema.DeclaredField;
 import com.caravel.adrollup.model.schema.FieldState;
 import com.caravel.adrollup.model.schema.Schema;
@@ -35,6 +37,8 @@ import picocli.CommandLine.Spec;
     description = "Declares your own dimensions, event types, amounts and metrics.")
 public final class SchemaCommand {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final int MAX_SAMPLE_RECORD_COUNT = 50_000;
 
   @Spec private CommandSpec command;
 
@@ -93,6 +97,31 @@ public final class SchemaCommand {
           .getOut()
           .println(SchemaDocument.writeDocument(SchemaReader.fetchSchema(client)).toPrettyString());
     }
+  }
+
+  @Command(
+      name = "infer",
+      description = {
+        "Prints a draft for 'schema apply' from the first records of an event file.",
+        "It needs no cluster. Check each guess, because a field never changes its type."
+      })
+  void inferSchema(
+      @Parameters(paramLabel = "FILE", description = "A file in any format that 'load' reads.")
+          Path path,
+      @Mixin InputOptions input)
+      throws IOException {
+    if (Files.exists(path) && !Files.isRegularFile(path)) {
+      throw new IllegalArgumentException(
+          path + " is not a regular file, which infer reads several times");
+    }
+    FieldSampler.Sample sample =
+        FieldSampler.sampleFile(input.createReader(Schema.BUILT_IN), path, MAX_SAMPLE_RECORD_COUNT);
+    command
+        .commandLine()
+        .getOut()
+        .println(
+            SchemaDraft.createFile(sample, command.commandLine().getErr()::println)
+                .toPrettyString());
   }
 
   private static String describeField(DeclaredField field) {

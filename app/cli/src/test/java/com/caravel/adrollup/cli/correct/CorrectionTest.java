@@ -2,8 +2,11 @@ package com.caravel.adrollup.cli.correct;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.event.Measure;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -107,6 +110,32 @@ class CorrectionTest {
         .isEqualTo(createBody(2, 100, 50));
     assertThat(unchanged.checkBodies(List.of(createBody(2, 900, 50), OWN, OTHER, BASE)))
         .isEqualTo(new UnconfirmedCorrection.Outcome(false, null));
+  }
+
+  @Test
+  void mergeTreatsEachDeclaredFieldOnItsOwn() {
+    Dimension deal =
+        Dimension.ofDeclared("deal_id", DimensionGroup.ofIndex(DimensionGroup.COUNT), false);
+    Measure fee = Measure.ofAmount(2);
+    Measure tax = Measure.ofAmount(3);
+    Event base =
+        BASE.toBuilder()
+            .setDeclaredValue(deal, "d1")
+            .setDeclaredAmount(fee, 5)
+            .setDeclaredAmount(tax, 6)
+            .build();
+    Event own = base.toBuilder().setRevision(1).setDeclaredAmount(fee, 0).build();
+    Event other =
+        base.toBuilder()
+            .setRevision(1)
+            .setDeclaredValue(deal, "")
+            .setDeclaredAmount(tax, 7)
+            .build();
+    Correction correction = new Correction(base, own, Set.of(EventValues.getAmountName(fee)));
+    Event merged = other.toBuilder().setDeclaredAmount(fee, 0).build();
+
+    assertThat(correction.mergeBodies(List.of(own, other, base))).isEqualTo(merged);
+    assertThat(correction.mergeBodies(List.of(other, own, base))).isEqualTo(merged);
   }
 
   private static Event voidBody(Event body) {

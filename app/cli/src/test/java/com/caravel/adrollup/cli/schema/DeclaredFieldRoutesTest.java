@@ -6,16 +6,24 @@ import static com.caravel.adrollup.cli.schema.SchemaCluster.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.cli.input.InputOptions;
 import com.caravel.adrollup.client.AdEvent;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.EventProducer;
 import com.caravel.adrollup.client.report.ReportClient;
+import com.caravel.adrollup.client.report.ReportField;
+import com.caravel.adrollup.client.report.ReportFilter;
+import com.caravel.adrollup.client.report.ReportRequest;
+import com.caravel.adrollup.ingest.FieldSampler;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.server.auth.Scope;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -116,6 +124,11 @@ class DeclaredFieldRoutesTest {
     }
     assertThat(cluster.runCommand(0, "load --dry-run " + export)).contains("0 new, 4 equal");
 
+    assertThat(
+            FieldSampler.sampleFile(new InputOptions().createReader(Schema.BUILT_IN), export, 9)
+                .valueCountsByField())
+        .containsEntry("deal_id", Map.of("d1", 2, "d2", 1));
+
     Path csv =
         cluster.writeFile(
             "events.csv", CSV_KEYS + ",Deal ID,item\nc,2026-01-20T11:00:00Z,Viewable,1,d3,8\n");
@@ -132,6 +145,18 @@ class DeclaredFieldRoutesTest {
           .isEqualTo("unknown_field");
     }
     assertThat(cluster.fetchRows(ALL_SUMS)).isEqualTo(STORED_ROWS + " viewable,d3,8,2,0,7,0");
+
+    ReportField.Key deal = new ReportField.DeclaredDimension("deal_id");
+    ReportField.Figure fee = new ReportField.DeclaredMetric("fee_micros");
+    try (ApiClient client = cluster.createCentralClient()) {
+      ReportRequest request =
+          new ReportRequest(LocalDate.of(2026, 1, 20), LocalDate.of(2026, 1, 21))
+              .setAdvertiser(1)
+              .addFilter(ReportFilter.in(deal, "d2"))
+              .addMetric(fee);
+      assertThat(client.postJson("/v1/query", request.toJson()).get("rows"))
+          .isEqualTo(parseJson("[{'fee_micros': 4}]"));
+    }
 
     assertThat(cluster.runCommand(0, "load --replace --map item=line_item " + csv))
         .contains("fee_micros is 0, but stored as 6");

@@ -15,6 +15,9 @@ public sealed interface ReportField {
   /** A column that a report can group by. */
   sealed interface Key extends ReportField {}
 
+  /** A dimension that the cluster's schema declares. */
+  record DeclaredDimension(String name) implements Key {}
+
   enum Dimension implements Key {
     ADVERTISER,
     CAMPAIGN,
@@ -52,7 +55,10 @@ public sealed interface ReportField {
   record Formula(String name, String formula) implements Figure {}
 
   /** The number of a dimension's values in a row, which {@link ReportRequest#addMetric} defines. */
-  record DistinctCount(String name, Dimension dimension) implements Figure {}
+  record DistinctCount(String name, Key dimension) implements Figure {}
+
+  /** An amount, a type's count or a formula that the cluster's schema declares. */
+  record DeclaredMetric(String name) implements Figure {}
 
   enum Metric implements Figure {
     IMPRESSIONS,

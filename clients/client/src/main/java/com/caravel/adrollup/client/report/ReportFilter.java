@@ -1,6 +1,5 @@
 package com.caravel.adrollup.client.report;
 
-import com.caravel.adrollup.client.report.ReportField.Dimension;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -12,7 +11,7 @@ public final class ReportFilter {
 
   private ReportFilter() {}
 
-  public static ReportFilter in(Dimension dimension, String... values) {
+  public static ReportFilter in(ReportField.Key dimension, String... values) {
     return compareStrings(dimension, "in", values);
   }
 
@@ -23,7 +22,7 @@ public final class ReportFilter {
     return filter;
   }
 
-  public static ReportFilter startsWith(Dimension dimension, String prefix) {
+  public static ReportFilter startsWith(ReportField.Key dimension, String prefix) {
     return compareStrings(dimension, "starts_with", prefix);
   }
 
@@ -34,11 +33,11 @@ public final class ReportFilter {
     return filter;
   }
 
-  public static ReportFilter endsWith(Dimension dimension, String suffix) {
+  public static ReportFilter endsWith(ReportField.Key dimension, String suffix) {
     return compareStrings(dimension, "ends_with", suffix);
   }
 
-  public static ReportFilter contains(Dimension dimension, String substring) {
+  public static ReportFilter contains(ReportField.Key dimension, String substring) {
     return compareStrings(dimension, "contains", substring);
   }
 

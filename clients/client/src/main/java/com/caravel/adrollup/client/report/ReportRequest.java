@@ -70,7 +70,7 @@ public final class ReportRequest {
   public ReportRequest addMetric(ReportField.Figure metric) {
     ArrayNode metrics = json.withArrayProperty("metrics");
     switch (metric) {
-      case Metric _ -> metrics.add(metric.getApiName());
+      case Metric _, ReportField.DeclaredMetric _ -> metrics.add(metric.getApiName());
       case ReportField.Formula formula ->
           metrics.addObject().put("name", metric.getApiName()).put("formula", formula.formula());
       case ReportField.DistinctCount count ->

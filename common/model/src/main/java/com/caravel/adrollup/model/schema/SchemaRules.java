@@ -107,13 +107,6 @@ public final class SchemaRules {
     }
   }
 
-  /** Returns whether name is valid for a field, apart from collisions with declared ones. */
-  public static boolean isAvailableName(String name) {
-    return NAME.matcher(name).matches()
-        && !name.startsWith(PREVIOUS_PREFIX)
-        && !isBuiltInName(name);
-  }
-
   static boolean isBuiltInName(String name) {
     return BUILT_IN_NAMES.contains(normalizeName(name));
   }

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.benchmarks.steady;
 
+import com.caravel.adrollup.workload.WideSchema;
+import com.caravel.adrollup.cli.Main;
 import com.caravel.adrollup.benchmarks.load.ClusterClient;
 import com.caravel.adrollup.benchmarks.load.IngestDriver;
 import com.caravel.adrollup.benchmarks.load.Timing;
@@ -77,7 +79,9 @@ public final class SteadyCommand implements Callable<Integer> {
           "Spreads 500 further events a second over this many past days during the timed periods, and measures freshness instead of reconciling.")
   private int backfillDayCount;
 
-  @Option(names = "--period", defaultValue = "60s", description = "Time between reconciliations.")
+  @Option(names = "--wide-schema", description = "Declares and sends 40 dimensions, 10 types and 8 amounts in all, as NDJSON.") private boolean isWide;
+
+@Option(names = "--period", defaultValue = "60s", description = "Time between reconciliations.")
   private Duration period;
 
   @Option(
@@ -124,6 +128,7 @@ public final class SteadyCommand implements Callable<Integer> {
         .initializeCluster(List.of("us-east"), shardCount, settings, /* tls= */ false);
     try {
       startNodes(cluster);
+if (isWide) { declareWideSchema(); }
       measureIngest(cluster.readClusterFile());
     } finally {
       cluster.stopAll();
@@ -142,7 +147,11 @@ public final class SteadyCommand implements Callable<Integer> {
     cluster.waitUntilReady(TIMEOUT);
   }
 
-  private void measureIngest(ClusterFile cluster)
+  private void declareWideSchema() throws IOException {
+Path file = Files.writeString(dataDirectory.resolve("schema.json"), WideSchema.createFile().toString());
+if (Main.runCommand("schema", "apply", file.toString(), "--data-dir", dataDirectory.toString()) != 0) { throw new IOException("Cannot apply " + file); } }
+
+private void measureIngest(ClusterFile cluster)
       throws IOException, InterruptedException, TimeoutException {
     try (ClusterClient client = new ClusterClient(cluster);
         ApiClient central =
@@ -151,7 +160,7 @@ public final class SteadyCommand implements Callable<Integer> {
                     node -> node.role() == NodeRole.CENTRAL, cluster.tokens().admin()),
                 TIMEOUT,
                 TIMEOUT);
-        IngestDriver driver = new IngestDriver(client, new Catalog(seed, hasPageUrls), batchSize);
+        IngestDriver driver = new IngestDriver(client, isWide ? new Catalog(seed, hasPageUrls).withWideSchema() : new Catalog(seed, hasPageUrls), batchSize);
         WideBackfill backfill = new WideBackfill(client, backfillDayCount)) {
       client.setColumnar(isColumnar);
       List<CpuSample> samples = new ArrayList<>(List.of(CpuSample.read(cluster, 0)));

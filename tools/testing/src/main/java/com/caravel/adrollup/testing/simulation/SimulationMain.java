@@ -3,6 +3,7 @@ package com.caravel.adrollup.testing.simulation;
 import com.caravel.adrollup.testing.simulation.SimulationRun.Result;
 import com.caravel.adrollup.testing.simulation.billing.BillingRun;
 import com.caravel.adrollup.testing.simulation.topology.OpenDayRun;
+import com.caravel.adrollup.testing.simulation.topology.SchemaRun;
 import com.caravel.adrollup.testing.simulation.topology.ServingRun;
 import com.caravel.adrollup.testing.simulation.topology.SiteLossRun;
 import com.caravel.adrollup.testing.simulation.topology.TierRun;
@@ -83,6 +84,12 @@ public final class SimulationMain implements Callable<Integer> {
           "Creates statements, expires a day, reconciles and backs up. Overrides the other modes.")
   boolean bills;
 
+  @Option(
+      names = "--schema",
+      description =
+          "Declares and uses fields in runs of four other modes. Overrides the other modes.")
+  boolean declaresFields;
+
   private final AtomicLong startedCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
   private long passedCount;
@@ -131,6 +138,8 @@ public final class SimulationMain implements Callable<Integer> {
   private Result runSeed(long seed) {
     if (bills) {
       return BillingRun.runSeed(seed).result();
+    } else if (declaresFields) {
+      return SchemaRun.runSeed(seed);
     } else if (losesSite) {
       return SiteLossRun.runSeed(seed);
     } else if (damagesFiles) {

@@ -39,8 +39,10 @@ public final class AnswerChecker {
       return new Bounds(count, count, costMicros, costMicros);
     }
 
-    static Bounds createForBody(@Nullable Event body) {
-      return body == null || body.isVoid() ? ZERO : createExact(1, body.costMicros());
+    static Bounds createForBody(@Nullable Event body, Metric amount) {
+      return body == null || body.isVoid()
+          ? ZERO
+          : createExact(1, body.getMeasure(amount.getMeasure()));
     }
 
     Bounds add(Bounds other) {
@@ -75,7 +77,7 @@ public final class AnswerChecker {
     Bounds rowTotal = Bounds.ZERO;
     for (ReportRow row : report.rows()) {
       List<Object> key = readKey(report.query(), row);
-      Bounds sums = readSums(row);
+      Bounds sums = readSums(report.query(), row);
       rowTotal = rowTotal.add(sums);
       if (sums.maxCount() == 0 && !key.isEmpty()) {
 
@@ -89,7 +91,7 @@ public final class AnswerChecker {
     ReportRow totals = report.summary().totals();
     // Rows and totals are separate calls, which agree only if they read the same snapshots.
     if (totals != null) {
-      checkRow(report, List.of("totals"), rowTotal, readSums(totals));
+      checkRow(report, List.of("totals"), rowTotal, readSums(report.query(), totals));
     }
   }
 
@@ -102,12 +104,22 @@ public final class AnswerChecker {
     }
   }
 
-  private static Bounds readSums(ReportRow row) {
+  /** Returns the declared amount of query, which then stands for the cost in all bounds. */
+  private static Metric getAmount(ReportQuery query) {
+    return query.metrics().stream()
+        .filter(Metric::isDeclared)
+        .findFirst()
+        .orElse(Metric.COST_MICROS);
+  }
+
+  private static Bounds readSums(ReportQuery query, ReportRow row) {
     return Bounds.createExact(
-        row.getLowBits(Metric.IMPRESSIONS)
-            + row.getLowBits(Metric.CLICKS)
-            + row.getLowBits(Metric.CONVERSIONS),
-        row.getLowBits(Metric.COST_MICROS));
+        query.metrics().contains(Metric.EVENTS)
+            ? row.getLowBits(Metric.EVENTS)
+            : row.getLowBits(Metric.IMPRESSIONS)
+                + row.getLowBits(Metric.CLICKS)
+                + row.getLowBits(Metric.CONVERSIONS),
+        row.getLowBits(getAmount(query)));
   }
 
   private static void checkRow(Report report, List<Object> key, Bounds expected, Bounds actual) {
@@ -139,10 +151,10 @@ public final class AnswerChecker {
               Event firstBody = bodies.iterator().next();
               if (isSelected(query, firstBody)) {
                 Event required = requiredBodies.get(identity);
-                Bounds bounds = Bounds.createForBody(required);
+                Bounds bounds = Bounds.createForBody(required, getAmount(query));
                 for (Event body : bodies) {
                   if (required == null || History.WINNER_FIRST.compare(body, required) < 0) {
-                    bounds = bounds.union(Bounds.createForBody(body));
+                    bounds = bounds.union(Bounds.createForBody(body, getAmount(query)));
                   }
                 }
                 boundsByKey.merge(computeKey(query, firstBody), bounds, Bounds::add);

@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventIdentity;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.topology.DataLoss;
 import com.caravel.adrollup.simulation.Simulation;
 import java.util.ArrayList;
@@ -47,7 +48,8 @@ public final class History {
       Comparator.<Event>comparingInt(event -> -event.revision())
           .thenComparing(event -> !event.isVoid())
           .thenComparingLong(Event::savedAtMs)
-          .thenComparingLong(Event::costMicros);
+          .thenComparingLong(Event::costMicros)
+          .thenComparing(Event::declared);
 
   private final Map<EventIdentity, Set<Event>> sentBodies = new LinkedHashMap<>();
   private final List<SavedBatch> savedBatches = new ArrayList<>();
@@ -57,6 +59,16 @@ public final class History {
   private Coverage savedCoverage = Coverage.EMPTY;
   private Coverage exposedCoverage = Coverage.EMPTY;
   private long rawFloorMs = Long.MIN_VALUE;
+  private Schema schema = Schema.BUILT_IN;
+
+  /** Lets the clients use the active fields of newSchema. */
+  public void setSchema(Schema newSchema) {
+    schema = newSchema;
+  }
+
+  public Schema getSchema() {
+    return schema;
+  }
 
   /** Records that an operator has begun to purge advertiser. */
   public void addPurgedAdvertiser(long advertiser) {

@@ -1,7 +1,11 @@
 package com.caravel.adrollup.testing.simulation.client;
 
+import com.caravel.adrollup.model.event.Amount;
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventBuilder;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.schema.Schema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,13 +27,14 @@ final class EventSource {
     this.random = random;
   }
 
-  List<Event> drawBatch(long nowMs) {
+  List<Event> drawBatch(long nowMs, Schema schema) {
     List<Event> batch = new ArrayList<>();
     for (int remaining = random.nextInt(MAX_BATCH_EVENTS); remaining >= 0; remaining--) {
       Event event =
           previousEvents.isEmpty() || random.nextInt(4) > 0
-              ? createEvent(nowMs)
+              ? createEvent(nowMs, schema)
               : drawVariant(previousEvents.get(random.nextInt(previousEvents.size())));
+      event = drawAmounts(event, schema);
       previousEvents.add(event);
       batch.add(event);
     }
@@ -37,23 +42,46 @@ final class EventSource {
   }
 
   /** The placement is unique, so a report by placement shows every event on its own row. */
-  private Event createEvent(long nowMs) {
+  private Event createEvent(long nowMs, Schema schema) {
     int number = previousEvents.size();
     long latenessMs =
         random.nextInt(5) > 0
             ? random.nextInt(1_000)
             : Math.min(MAX_LATENESS_MS, random.nextLong(MAX_LATENESS_MS * 9 / 8));
     int advertiser = random.nextBoolean() ? 0 : random.nextInt(ADVERTISER_COUNT);
-    return Event.builder(
-            "event-" + number,
-            nowMs - latenessMs,
-            random.nextInt(5) > 0 ? EventType.IMPRESSION : EventType.CLICK,
-            advertiser)
-        .setCampaign(random.nextInt(2))
-        .setCountry(COUNTRIES.get(random.nextInt(COUNTRIES.size())))
-        .setPlacement("placement-" + number)
-        .setCostMicros(random.nextLong(1, MAX_COST_MICROS))
-        .build();
+    EventBuilder builder =
+        Event.builder("event-" + number, nowMs - latenessMs, drawType(schema), advertiser)
+            .setCampaign(random.nextInt(2))
+            .setCountry(COUNTRIES.get(random.nextInt(COUNTRIES.size())))
+            .setPlacement("placement-" + number)
+            .setCostMicros(random.nextLong(1, MAX_COST_MICROS));
+    for (Dimension dimension : schema.listDimensions()) {
+      if (dimension.isDeclared() && random.nextBoolean()) {
+        builder.setDeclaredValue(
+            dimension,
+            dimension.isNumeric() ? (Object) random.nextLong(3) : "value-" + random.nextInt(20));
+      }
+    }
+    return builder.build();
+  }
+
+  private EventType drawType(Schema schema) {
+    if (schema.hasDeclaredTypes() && random.nextBoolean()) {
+      return schema.listEventTypes().get(random.nextInt(schema.listEventTypes().size()));
+    }
+    return random.nextInt(5) > 0 ? EventType.IMPRESSION : EventType.CLICK;
+  }
+
+  /** A repeated event can get another amount, and so conflicts in a declared field alone. */
+  private Event drawAmounts(Event event, Schema schema) {
+    EventBuilder builder = event.toBuilder();
+    for (Amount amount : schema.listAmounts()) {
+      if (amount.measure().isDeclared() && random.nextBoolean()) {
+        builder.setDeclaredAmount(
+            amount.measure(), random.nextLong(-MAX_COST_MICROS, MAX_COST_MICROS));
+      }
+    }
+    return builder.build();
   }
 
   private Event drawVariant(Event original) {

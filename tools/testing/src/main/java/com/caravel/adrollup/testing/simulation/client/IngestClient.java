@@ -52,7 +52,7 @@ public final class IngestClient {
     SiteLog log = node.getLog();
     return log == null
         ? CompletableFuture.failedFuture(new IOException("Connection refused"))
-        : sendEvents(node, log, source.drawBatch(simulation.getTimeMs()));
+        : sendEvents(node, log, source.drawBatch(simulation.getTimeMs(), history.getSchema()));
   }
 
   /** Works like {@link #sendNewBatch}, with the caller's events. */

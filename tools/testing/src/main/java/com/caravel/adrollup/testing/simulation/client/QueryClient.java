@@ -1,15 +1,18 @@
 package com.caravel.adrollup.testing.simulation.client;
 
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.event.Amount;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.model.query.GroupKey;
+import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportOptions;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryBuilder;
 import com.caravel.adrollup.model.query.TimeGrain;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.Report;
@@ -22,6 +25,7 @@ import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
 import com.caravel.adrollup.transport.Futures;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -41,6 +45,7 @@ public final class QueryClient {
   private final Simulation simulation;
   private final AnswerChecker checker;
   private final History history;
+  private boolean countsAllTypes;
   private long answerCount;
   private long partialAnswerCount;
   private long rollupAnswerCount;
@@ -51,6 +56,11 @@ public final class QueryClient {
     this.history = history;
     simulation = cluster.getSimulation();
     checker = new AnswerChecker(history);
+  }
+
+  /** Prepares for a declaration of types, whose events the default metrics do not count. */
+  public void countAllTypes() {
+    countsAllTypes = true;
   }
 
   public CompletableFuture<Report> sendRandomQuery(SimulatedNode node) {
@@ -142,7 +152,7 @@ public final class QueryClient {
     var _ =
         central
             .getQueryService()
-            .execute(query)
+            .execute(countsAllTypes ? addDeclaredFields(query) : query)
             .whenComplete(
                 (report, failure) ->
                     simulation
@@ -161,6 +171,26 @@ public final class QueryClient {
                               }
                             }));
     return checked;
+  }
+
+  /** Returns query with the count of all events, and sometimes a declared amount or dimension. */
+  private ReportQuery addDeclaredFields(ReportQuery query) {
+    Schema schema = history.getSchema();
+    List<GroupKey> keys = new ArrayList<>(query.groupBy());
+    Dimension dimension = cluster.pickRandom(schema.listDimensions());
+    // A long-term rollup has no declared dimension.
+    if (dimension.isDeclared() && query.fromMs() >= history.getRawFloorMs()) {
+      keys.add(new DimensionKey(dimension));
+    }
+    Amount amount = cluster.pickRandom(schema.listAmounts());
+    return query.toBuilder()
+        .schema(schema)
+        .groupBy(keys)
+        .metrics(
+            List.of(
+                Metric.EVENTS,
+                amount.measure().isDeclared() ? Metric.ofAmount(amount) : Metric.COST_MICROS))
+        .build();
   }
 
   private void checkAnswer(SimulatedNode node, Report report, long sentAtMs) {

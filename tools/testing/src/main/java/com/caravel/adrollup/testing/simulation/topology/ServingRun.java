@@ -15,6 +15,7 @@ import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -45,6 +46,11 @@ public final class ServingRun {
 
   /** Runs seed until the cluster has converged, and no node has a table left to build. */
   public static SimulationRun.Result runSeed(long seed) {
+    return runSeed(seed, _ -> {});
+  }
+
+  /** Works like {@link #runSeed(long)}, and first lets clientFactory add clients to the run. */
+  static SimulationRun.Result runSeed(long seed, Consumer<SimulationRun> clientFactory) {
     RunConfiguration configuration = TopologyRun.drawConfiguration(seed);
     Settings settings =
         SealRun.enableSealing(configuration.topology().settings())
@@ -59,6 +65,7 @@ public final class ServingRun {
     SimulationRun run =
         new SimulationRun(
             seed, Simulation.createTopology(List.of("east"), seed % 5 == 0 ? 1 : 2, settings));
+    clientFactory.accept(run);
     return run.runScenario(seed, () -> new ServingRun(run).runBursts(configuration));
   }
 

@@ -57,12 +57,14 @@ public final class TopologyRun {
   }
 
   public static RunConfiguration drawConfiguration(long seed) {
+    return RunConfiguration.draw(seed, listFaults());
+  }
+
+  static List<FaultType> listFaults() {
     // That fault creates topology versions without publishing them.
-    List<FaultType> faults =
-        Stream.of(FaultType.values())
-            .filter(fault -> fault != FaultType.REPLACED_NODE_WAKES)
-            .toList();
-    return RunConfiguration.draw(seed, faults);
+    return Stream.of(FaultType.values())
+        .filter(fault -> fault != FaultType.REPLACED_NODE_WAKES)
+        .toList();
   }
 
   public static SplitShard drawSplit(SimulatedCluster cluster, String name) {
