@@ -1,9 +1,5 @@
 package com.caravel.adrollup.benchmarks.scan;
 
-import java.nio.ByteBuffer;
-import com.caravel.adrollup.model.query.RequestContext;
-import com.caravel.adrollup.model.query.RequestValue;
-import java.nio.charset.StandardCharsets;
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ScanStats;
@@ -11,6 +7,8 @@ import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.model.query.ReportQueryWriter;
+import com.caravel.adrollup.model.query.RequestContext;
+import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.workload.Catalog;
@@ -20,6 +18,8 @@ import com.caravel.adrollup.workload.QueryGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,7 +38,8 @@ import java.util.function.Function;
  * EngineBenchmark DIRECTORY EVENT_COUNT mix QUERY_COUNT      the workload's queries, one at a time
  * </pre>
  *
- * The system property {@code shardCount} divides the events among shards that share one engine. With {@code wideSchema=true} the events have declared fields, which further shapes read.
+ * The system property {@code shardCount} divides the events among shards that share one engine.
+ * With {@code wideSchema=true} the events have declared fields, which further shapes read.
  */
 public final class EngineBenchmark {
 
@@ -73,11 +74,15 @@ public final class EngineBenchmark {
               "contains_filter",
               "'group_by':['os'],'filters':[{'dimension':'placement','op':'contains','values':['ab']}]"),
           new Shape("declared_few_groups", "'group_by':['gender','connection']"),
-new Shape("declared_top_city", "'group_by':['city']," + TOP_BY_COST),
-new Shape("declared_top_page", "'group_by':['page_url']," + TOP_BY_COST),
-new Shape("declared_filter", "'group_by':['campaign'],'filters':[{'dimension':'deal_id','op':'not_in','values':['']}]"),
-new Shape("declared_formula", "'group_by':['publisher'],'metrics':['viewability','margin_micros'],'order_by':[{'field':'margin_micros','direction':'desc'}],'limit':100"),
-new Shape("all_publishers", "'group_by':['publisher']"),
+          new Shape("declared_top_city", "'group_by':['city']," + TOP_BY_COST),
+          new Shape("declared_top_page", "'group_by':['page_url']," + TOP_BY_COST),
+          new Shape(
+              "declared_filter",
+              "'group_by':['campaign'],'filters':[{'dimension':'deal_id','op':'not_in','values':['']}]"),
+          new Shape(
+              "declared_formula",
+              "'group_by':['publisher'],'metrics':['viewability','margin_micros'],'order_by':[{'field':'margin_micros','direction':'desc'}],'limit':100"),
+          new Shape("all_publishers", "'group_by':['publisher']"),
           new Shape("top_day_publisher", "'group_by':['day','publisher']," + TOP_BY_COST + "0"),
           new Shape("top_by_sum", "'group_by':['creative','placement']," + TOP_BY_COST),
           new Shape("top_by_key", "'group_by':['placement','creative'],'limit':100"),
@@ -145,7 +150,8 @@ new Shape("all_publishers", "'group_by':['publisher']"),
     Map<String, List<Timing>> timings = new LinkedHashMap<>();
     for (int round = 0; round < SHAPE_ROUND_COUNT; round++) {
       for (Shape shape : SHAPES) {
-        if (shape.name().matches(nameRegex) && !(shape.name().startsWith("declared_") && catalog.getSchema().isEmpty())) {
+        if (shape.name().matches(nameRegex)
+            && !(shape.name().startsWith("declared_") && catalog.getSchema().isEmpty())) {
           String request =
               "{'advertiser':%d,'from':%d,'to':%d,'source':'raw',%s}"
                   .formatted(
@@ -231,7 +237,10 @@ new Shape("all_publishers", "'group_by':['publisher']"),
   }
 
   private Timing timeQuery(String request) throws InterruptedException {
-    ReportQuery query = ReportQueryParser.parseQuery(RequestValue.parseBody(ByteBuffer.wrap(request.getBytes(StandardCharsets.UTF_8))), RequestContext.NONE.withSchema(catalog.getSchema()));
+    ReportQuery query =
+        ReportQueryParser.parseQuery(
+            RequestValue.parseBody(ByteBuffer.wrap(request.getBytes(StandardCharsets.UTF_8))),
+            RequestContext.NONE.withSchema(catalog.getSchema()));
     long startCpuNanos = readQueryCpuNanos();
     long startNanos = System.nanoTime();
     PartialResult report =

@@ -21,7 +21,8 @@ final class GeneratedStore implements AutoCloseable {
   static final long END_MS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
   static final long START_MS = END_MS - Duration.ofDays(35).toMillis();
 
-  final Catalog catalog = Boolean.getBoolean("wideSchema") ? new Catalog(1).withWideSchema() : new Catalog(1);
+  final Catalog catalog =
+      Boolean.getBoolean("wideSchema") ? new Catalog(1).withWideSchema() : new Catalog(1);
   final ThreadEventLoop loop = new ThreadEventLoop(InMemoryNetwork::exitWithFailure);
   final List<StoreSnapshot> snapshots = new ArrayList<>();
 

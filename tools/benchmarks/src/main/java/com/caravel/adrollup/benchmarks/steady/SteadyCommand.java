@@ -1,10 +1,9 @@
 package com.caravel.adrollup.benchmarks.steady;
 
-import com.caravel.adrollup.workload.WideSchema;
-import com.caravel.adrollup.cli.Main;
 import com.caravel.adrollup.benchmarks.load.ClusterClient;
 import com.caravel.adrollup.benchmarks.load.IngestDriver;
 import com.caravel.adrollup.benchmarks.load.Timing;
+import com.caravel.adrollup.cli.Main;
 import com.caravel.adrollup.cli.billing.ReconcileCommand;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.cli.local.LocalCluster;
@@ -15,6 +14,7 @@ import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.reconcile.RunStatus;
 import com.caravel.adrollup.workload.Catalog;
+import com.caravel.adrollup.workload.WideSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,9 +79,12 @@ public final class SteadyCommand implements Callable<Integer> {
           "Spreads 500 further events a second over this many past days during the timed periods, and measures freshness instead of reconciling.")
   private int backfillDayCount;
 
-  @Option(names = "--wide-schema", description = "Declares and sends 40 dimensions, 10 types and 8 amounts in all, as NDJSON.") private boolean isWide;
+  @Option(
+      names = "--wide-schema",
+      description = "Declares and sends 40 dimensions, 10 types and 8 amounts in all, as NDJSON.")
+  private boolean isWide;
 
-@Option(names = "--period", defaultValue = "60s", description = "Time between reconciliations.")
+  @Option(names = "--period", defaultValue = "60s", description = "Time between reconciliations.")
   private Duration period;
 
   @Option(
@@ -128,7 +131,9 @@ public final class SteadyCommand implements Callable<Integer> {
         .initializeCluster(List.of("us-east"), shardCount, settings, /* tls= */ false);
     try {
       startNodes(cluster);
-if (isWide) { declareWideSchema(); }
+      if (isWide) {
+        declareWideSchema();
+      }
       measureIngest(cluster.readClusterFile());
     } finally {
       cluster.stopAll();
@@ -148,10 +153,15 @@ if (isWide) { declareWideSchema(); }
   }
 
   private void declareWideSchema() throws IOException {
-Path file = Files.writeString(dataDirectory.resolve("schema.json"), WideSchema.createFile().toString());
-if (Main.runCommand("schema", "apply", file.toString(), "--data-dir", dataDirectory.toString()) != 0) { throw new IOException("Cannot apply " + file); } }
+    Path file =
+        Files.writeString(dataDirectory.resolve("schema.json"), WideSchema.createFile().toString());
+    if (Main.runCommand("schema", "apply", file.toString(), "--data-dir", dataDirectory.toString())
+        != 0) {
+      throw new IOException("Cannot apply " + file);
+    }
+  }
 
-private void measureIngest(ClusterFile cluster)
+  private void measureIngest(ClusterFile cluster)
       throws IOException, InterruptedException, TimeoutException {
     try (ClusterClient client = new ClusterClient(cluster);
         ApiClient central =
@@ -160,7 +170,13 @@ private void measureIngest(ClusterFile cluster)
                     node -> node.role() == NodeRole.CENTRAL, cluster.tokens().admin()),
                 TIMEOUT,
                 TIMEOUT);
-        IngestDriver driver = new IngestDriver(client, isWide ? new Catalog(seed, hasPageUrls).withWideSchema() : new Catalog(seed, hasPageUrls), batchSize);
+        IngestDriver driver =
+            new IngestDriver(
+                client,
+                isWide
+                    ? new Catalog(seed, hasPageUrls).withWideSchema()
+                    : new Catalog(seed, hasPageUrls),
+                batchSize);
         WideBackfill backfill = new WideBackfill(client, backfillDayCount)) {
       client.setColumnar(isColumnar);
       List<CpuSample> samples = new ArrayList<>(List.of(CpuSample.read(cluster, 0)));

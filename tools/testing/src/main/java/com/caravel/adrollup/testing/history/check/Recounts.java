@@ -52,6 +52,14 @@ final class Recounts {
         .mapToObj(
             index ->
                 Map.entry(
-                    grouping.getKey(block, index, winner), Sums.ofEvent(block, index, winner)));
+                    grouping.getKey(block, index, winner),
+                    Sums.ofEvent(block, index, winner)
+                        .plus(
+                            new Sums(
+                                0,
+                                0,
+                                0,
+                                grouping == Grouping.DEAL ? block.getFee(index, winner) : 0,
+                                0))));
   }
 }

@@ -13,7 +13,7 @@ record Sums(long impressions, long clicks, long conversions, long cost, long rev
         parseSum(row, "impressions"),
         parseSum(row, "clicks"),
         parseSum(row, "conversions"),
-        parseSum(row, "cost_micros"),
+        parseSum(row, "cost_micros") + row.path("fee_micros").asLong(),
         parseSum(row, "revenue_micros"));
   }
 

@@ -16,8 +16,10 @@ import java.util.UUID;
  *
  * @param timeMs the event time of slice 0
  * @param timeStepMs how much older each further slice is; at least 1
+ * @param hasDeclaredFields whether its events have the fields of {@link #SCHEMA_FILE}
  */
-public record Block(int id, long seed, int sliceSize, long timeMs, long timeStepMs) {
+public record Block(
+    int id, long seed, int sliceSize, long timeMs, long timeStepMs, boolean hasDeclaredFields) {
   public static final int SLICE_COUNT = 8;
   public static final int BLOCKS_PER_CAMPAIGN = 16;
 
@@ -26,9 +28,17 @@ public record Block(int id, long seed, int sliceSize, long timeMs, long timeStep
 
   public static final long LARGE_ADVERTISER = Long.MAX_VALUE - 24;
 
+  public static final String SCHEMA_FILE =
+"""
+{"dimensions": {"deal": {"type": "string"}}, "amounts": {"fee_micros": {"money": true}}}""";
+
   private static final List<String> TYPES = List.of("impression", "click", "conversion");
   private static final List<EventType> EVENT_TYPES =
       List.of(EventType.IMPRESSION, EventType.CLICK, EventType.CONVERSION);
+
+  public Block(int id, long seed, int sliceSize, long timeMs, long timeStepMs) {
+    this(id, seed, sliceSize, timeMs, timeStepMs, false);
+  }
 
   /** Returns the large advertiser for 30% of blocks, else one of 2,999 by a Zipf distribution. */
   public long getAdvertiser() {
@@ -61,6 +71,15 @@ public record Block(int id, long seed, int sliceSize, long timeMs, long timeStep
   /** Returns a value that differs by variant, so that a correction moves the event's group. */
   public int getDevice(int eventIndex, Variant variant) {
     return (int) (hashEvent(eventIndex) % 5 + variant.getRank()) % 5;
+  }
+
+  /** Returns a value that differs by variant, or 0 if the event has no deal. */
+  public int getDeal(int eventIndex, Variant variant) {
+    return hasDeclaredFields ? (int) ((hashEvent(eventIndex) >> 15) % 500 + variant.getRank()) : 0;
+  }
+
+  public long getFee(int eventIndex, Variant variant) {
+    return hasDeclaredFields ? getCost(eventIndex, variant) / 3 : 0;
   }
 
   public int getCampaign() {
@@ -99,6 +118,12 @@ public record Block(int id, long seed, int sliceSize, long timeMs, long timeStep
       output.append("\",\"os\":\"os-").append(getOs(hash));
       output.append("\",\"browser\":\"browser-").append(getBrowser(hash));
       output.append("\",\"cost_micros\":").append(getCost(index, variant));
+      if (getDeal(index, variant) > 0) {
+        output.append(",\"deal\":\"deal-").append(getDeal(index, variant)).append('"');
+      }
+      if (hasDeclaredFields) {
+        output.append(",\"fee_micros\":").append(getFee(index, variant));
+      }
       if (variant.getRevision() > 0) {
         output.append(",\"revision\":").append(variant.getRevision());
         output.append(",\"void\":").append(variant == Variant.VOID);
@@ -107,7 +132,7 @@ public record Block(int id, long seed, int sliceSize, long timeMs, long timeStep
     }
   }
 
-  /** Adds the same events as {@link #appendSlice} to a columnar batch. */
+  /** Adds the same events as {@link #appendSlice} to a columnar batch, without declared fields. */
   public void addSlice(int slice, Variant variant, EventBatchBuilder batch) {
     long advertiser = getAdvertiser();
     for (int index = slice * sliceSize; index < (slice + 1) * sliceSize; index++) {

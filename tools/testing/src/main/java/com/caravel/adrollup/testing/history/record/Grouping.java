@@ -6,6 +6,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The keys by which the check's reports are grouped. */
 public enum Grouping {
@@ -17,7 +18,13 @@ public enum Grouping {
   DEVICE,
   ADVERTISER_HOUR,
   /** Has millions of groups, so that the shards' nodes merge them. */
-  PUBLISHER_COUNTRY;
+  PUBLISHER_COUNTRY,
+
+  /** A declared dimension. The cost of its groups includes the declared fee. */
+  DEAL;
+
+  public static final List<Grouping> BUILT_IN =
+      Stream.of(values()).filter(grouping -> grouping != DEAL).toList();
 
   public static final List<Grouping> SINGLE_FIELD =
       List.of(CREATIVE, ADVERTISER, HOUR, PUBLISHER, COUNTRY, DEVICE);
@@ -52,6 +59,7 @@ public enum Grouping {
       case PUBLISHER -> new Key(block.getPublisher(eventIndex), 0);
       case COUNTRY -> new Key(block.getCountry(eventIndex), 0);
       case DEVICE -> new Key(block.getDevice(eventIndex, variant), 0);
+      case DEAL -> new Key(block.getDeal(eventIndex, variant), 0);
       case ADVERTISER_HOUR -> new Key(block.getAdvertiser(), hour);
       case PUBLISHER_COUNTRY ->
           new Key(block.getPublisher(eventIndex), block.getCountry(eventIndex));
@@ -64,6 +72,7 @@ public enum Grouping {
       case CREATIVE, ADVERTISER -> Long.toString(key.first);
       case HOUR -> formatHour(key.first);
       case PUBLISHER, COUNTRY, DEVICE -> getFieldNames().getFirst() + "-" + key.first;
+      case DEAL -> key.first == 0 ? "" : "deal-" + key.first;
       case ADVERTISER_HOUR -> key.first + " " + formatHour(key.second);
       case PUBLISHER_COUNTRY -> "publisher-" + key.first + " country-" + key.second;
     };

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +94,11 @@ public record Query(
   public String toRequestBody() {
     ObjectNode body = toSelection();
     grouping.getFieldNames().forEach(body.putArray("group_by")::add);
+    if (grouping == Grouping.DEAL) {
+      Stream.of(
+              "impressions", "clicks", "conversions", "cost_micros", "revenue_micros", "fee_micros")
+          .forEach(body.putArray("metrics")::add);
+    }
     if (rawSource) {
       body.put("source", "raw");
     }

@@ -27,7 +27,7 @@ final class ConstantDayReads {
   }
 
   void readReport() throws IOException, InterruptedException {
-    Grouping grouping = drawElement(List.of(Grouping.values()));
+    Grouping grouping = drawElement(Grouping.BUILT_IN);
     boolean isSmall = grouping == Grouping.HOUR || SMALL_GROUPINGS.contains(grouping);
     sendQuery(
         createQuery(

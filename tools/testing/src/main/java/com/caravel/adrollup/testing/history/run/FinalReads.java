@@ -110,6 +110,11 @@ final class FinalReads {
   private void readReplica(ClusterFile.Node node, long minWatermarkMs)
       throws IOException, InterruptedException {
     history.appendAction("read one replica", node.name());
+    if (!cluster.directory.readTopology().schema().isEmpty()) {
+      for (boolean rawSource : new boolean[] {false, true}) {
+        readReport(node, Query.selectAll(Grouping.DEAL, rawSource, minWatermarkMs));
+      }
+    }
     for (Grouping grouping : Grouping.SINGLE_FIELD) {
       for (boolean rawSource : new boolean[] {false, true}) {
         readReport(node, Query.selectAll(grouping, rawSource, minWatermarkMs));

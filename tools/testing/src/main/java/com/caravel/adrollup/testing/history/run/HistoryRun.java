@@ -4,6 +4,7 @@ import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.testing.history.check.WriteIndex;
+import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
 import java.io.IOException;
@@ -134,7 +135,7 @@ public final class HistoryRun {
           load.repeatTask(CLIENT_INTERVAL, active::get, billing::billNextDay);
         }
         try {
-          runFaultsAndCommands(client);
+          runFaultsAndCommands(client, writes);
           if (options.hasClosedDays() && cluster instanceof ClusterDriver driver) {
             // The random faults mostly have more nodes down than a statement tolerates.
             var faults = new GroupFaults(driver, client, history, options, options.seed);
@@ -173,7 +174,7 @@ public final class HistoryRun {
             : Math.min(options.eventsPerSecond, options.maxFinalEventsPerSecond);
   }
 
-  private void runFaultsAndCommands(RecordingClient client)
+  private void runFaultsAndCommands(RecordingClient client, WriteLoad writes)
       throws IOException, InterruptedException {
     AtomicBoolean active = new AtomicBoolean(true);
     try (TaskGroup tasks = new TaskGroup(Integer.MAX_VALUE)) {
@@ -190,11 +191,23 @@ public final class HistoryRun {
                 Polling.waitUntil("'" + command + "' succeeds", () -> tryCommand(command));
               });
         }
+        if (options.declaresFields) {
+          tasks.startTask(() -> declareFields(writes));
+        }
         Thread.sleep(options.duration);
       } finally {
         active.set(false);
       }
     }
+  }
+
+  private void declareFields(WriteLoad writes) throws IOException, InterruptedException {
+    Thread.sleep(options.duration.dividedBy(4));
+    Path file =
+        Files.writeString(cluster.directory.root().resolve("schema.json"), Block.SCHEMA_FILE);
+    Polling.waitUntil("the fields are declared", () -> tryCommand("schema apply " + file));
+    writes.useDeclaredFields();
+    Thread.sleep(options.duration.dividedBy(4));
   }
 
   private boolean tryCommand(String command) throws IOException, InterruptedException {

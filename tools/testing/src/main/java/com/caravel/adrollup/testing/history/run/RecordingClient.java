@@ -73,7 +73,9 @@ final class RecordingClient implements AutoCloseable {
             .anyMatch(
                 part -> part.variant().getRevision() > 0 || part.block().timeMs() < minLiveTimeMs);
     boolean columnar =
-        prefersColumnar && parts.stream().mapToInt(Part::getEventCount).sum() <= MAX_COLUMNAR_ROWS;
+        prefersColumnar
+            && parts.stream().noneMatch(part -> part.block().hasDeclaredFields())
+            && parts.stream().mapToInt(Part::getEventCount).sum() <= MAX_COLUMNAR_ROWS;
     HttpRequest.Builder request =
         createRequest(node, "/v1/events", needsBackfillScope ? tokens.backfill() : tokens.ingest())
             .header("Content-Type", columnar ? BatchCodec.MEDIA_TYPE : "application/x-ndjson")

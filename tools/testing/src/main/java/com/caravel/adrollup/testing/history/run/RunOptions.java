@@ -86,6 +86,12 @@ public final class RunOptions {
               + " starts after a quarter of --duration and is repeated until it succeeds.")
   List<String> commands = new ArrayList<>();
 
+  @Option(
+      names = "--declare-fields",
+      description =
+          "Declare a dimension and an amount after a quarter of --duration, and then send them.")
+  boolean declaresFields;
+
   @Option(names = "--seed", description = "Seeds the events, queries and faults. Default: random.")
   long seed = new Random().nextLong();
 

@@ -60,6 +60,7 @@ final class WriteLoad {
 
   private @Nullable Backfill backfill;
   private int nextBlockId;
+  private volatile boolean usesDeclaredFields;
 
   WriteLoad(RecordingClient client, List<ClusterFile.Node> siteNodes, int firstBlockId, long seed) {
     this.nextBlockId = firstBlockId;
@@ -71,6 +72,11 @@ final class WriteLoad {
       permitsByNode.put(node, new Semaphore(MAX_REQUESTS_PER_NODE));
       weightedNodes.addAll(Collections.nCopies(weight, node));
     }
+  }
+
+  /** Gives all later live blocks declared fields. Thread-safe. */
+  void useDeclaredFields() {
+    usesDeclaredFields = true;
   }
 
   /** Returns the id of the last block that was created by timeMs, or 0. Thread-safe. */
@@ -176,7 +182,13 @@ final class WriteLoad {
     long nowMs = System.currentTimeMillis();
     long timeStepMs = random.nextLong(1, random.nextInt(25) == 0 ? MAX_TIME_STEP_MS : 100);
     Block block =
-        new Block(nextBlockId++, random.nextLong(), sliceSize, nowMs - timeStepMs, timeStepMs);
+        new Block(
+            nextBlockId++,
+            random.nextLong(),
+            sliceSize,
+            nowMs - timeStepMs,
+            timeStepMs,
+            usesDeclaredFields);
     blocks.add(block);
     blocksByTime.put(nowMs, block);
     return block;
