@@ -12,10 +12,12 @@ import com.caravel.adrollup.cli.correct.SiteOptions;
 import com.caravel.adrollup.cli.correct.StoredEvents;
 import com.caravel.adrollup.cli.input.InputOptions;
 import com.caravel.adrollup.cli.input.LoadInputs;
+import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.client.Compression;
 import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.client.EventProducer;
 import com.caravel.adrollup.client.ProducerOptions;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.server.auth.Scope;
 import java.io.IOException;
@@ -112,7 +114,13 @@ public final class LoadCommand implements Callable<Integer> {
         site.hasSiteUrls()
             ? site.createConfig(connection)
             : connection.createConfig(NodeRole.SITE, Scope.BACKFILL);
-    inputs.setSchema(SchemaReader.fetchSchema(config, timeout));
+    try {
+      inputs.setSchema(fetchSchema(config, errorOutput));
+    } catch (IOException e) {
+      errorOutput.println("adrollup: " + e.getMessage() + ". It is safe to repeat the load.");
+      spec.commandLine().getOut().println("0 events saved; the load is incomplete");
+      return 1;
+    }
     try (RejectionLog rejections = new RejectionLog(rejectedFile, errorOutput);
         EventProducer producer = createProducer(config)) {
       FileLoader loader = new FileLoader(inputs, producer, rejections, errorOutput);
@@ -145,6 +153,21 @@ public final class LoadCommand implements Callable<Integer> {
         }
       }
       return isComplete && rejections.getCount() == 0 ? 0 : 1;
+    }
+  }
+
+  /** Waits for a site as long as for an acknowledgement, and says so. */
+  private Schema fetchSchema(ConnectionConfig config, PrintWriter errorOutput)
+      throws IOException, InterruptedException {
+    try {
+      return SchemaReader.fetchSchema(config, Duration.ZERO);
+    } catch (IOException e) {
+      if (e instanceof ApiException error && !error.isRetryable()) {
+        throw e;
+      }
+      errorOutput.printf(
+          "Waiting for up to %d s to read the schema: %s%n", timeout.toSeconds(), e.getMessage());
+      return SchemaReader.fetchSchema(config, timeout);
     }
   }
 

@@ -11,6 +11,7 @@ import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.server.auth.Scope;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,6 +50,26 @@ class SchemaCommandTest {
         assertThat(site.getJson("/v1/schema").get("dimensions"))
             .isEqualTo(parseJson(DECLARATIONS).get("dimensions"));
       }
+    }
+  }
+
+  @Test
+  void loadWaitsForASiteToReadItsSchema() throws Exception {
+    try (SchemaCluster cluster = new SchemaCluster(root, Settings.DEFAULTS)) {
+      cluster.applySchema(0, DECLARATIONS, "");
+      String command =
+          "load %s --url %s"
+              .formatted(
+                  cluster.writeFile("events.ndjson", DEAL_EVENT),
+                  cluster.listNodes("west").getFirst().url());
+      cluster.nodes.stopNodes(cluster.listNodes("west"));
+      assertThat(cluster.runCommand(1, command + " --timeout 1s"))
+          .contains("to read the schema", "the load is incomplete");
+
+      CompletableFuture<String> load =
+          CompletableFuture.supplyAsync(() -> cluster.runCommand(0, command));
+      cluster.nodes.startNodes(cluster.listNodes("west"));
+      assertThat(load.get()).contains("1 events saved");
     }
   }
 
