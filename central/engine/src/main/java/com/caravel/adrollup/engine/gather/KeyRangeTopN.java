@@ -78,8 +78,9 @@ record KeyRangeTopN(Subquery subquery, ShardRounds rounds) {
         partConditions.isEmpty()
             ? rounds.maxFetchRowCount
             : rounds.maxFetchRowCount / Math.min(rounds.shardCount, 4);
-    return 2L * fetchRowCount <= maxFetchRowCount && rounds.mayGuessAgain()
-        ? searchRange((int) Math.min(maxFetchRowCount, factor * fetchRowCount), partConditions)
+    int nextRowCount = (int) Math.min(maxFetchRowCount, factor * fetchRowCount);
+    return 2L * fetchRowCount <= maxFetchRowCount && rounds.mayGuessAgain(nextRowCount)
+        ? searchRange(nextRowCount, partConditions)
         : CompletableFuture.completedFuture(Optional.empty());
   }
 }

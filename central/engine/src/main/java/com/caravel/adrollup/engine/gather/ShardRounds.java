@@ -30,6 +30,9 @@ final class ShardRounds {
 
   private static final int MAX_SHARE_DIVISOR = 64;
 
+  /** A row that passes through the coordinator costs as much as aggregating this many. */
+  private static final int SCANNED_ROWS_PER_FETCHED_ROW = 32;
+
   final Job job;
   final int shardCount;
   final ReportGatherer limits;
@@ -182,6 +185,17 @@ final class ShardRounds {
         < Math.max(
             PlanProfile.combineProfiles(firstResults).rowCount(),
             (long) MIN_COSTLY_SCAN_FACTOR * limits.maxRoundRowCount());
+  }
+
+  /**
+   * Works like {@link #mayGuessAgain()} for a guess that fetches {@code fetchRowCount} rows from
+   * each shard. It is also false if the sources could rank all groups in place for less.
+   */
+  boolean mayGuessAgain(long fetchRowCount) {
+    return mayGuessAgain()
+        && (!mayFinishAtSources()
+            || fetchRowCount * shardCount * SCANNED_ROWS_PER_FETCHED_ROW
+                <= PlanProfile.combineProfiles(firstResults).rowCount());
   }
 
   /** Returns the most non-zero parts that one group of {@code subquery} can have. */

@@ -55,7 +55,7 @@ record ThresholdTopN(Subquery subquery, ShardRounds rounds) {
               return report.getRowCount() > 0
                       && (long) fetchRowCount * factor
                           <= rounds.maxFetchRowCount / MAX_FETCH_DIVISOR
-                      && rounds.mayGuessAgain()
+                      && rounds.mayGuessAgain((long) fetchRowCount * factor)
                   ? searchLeadingGroups(fetchRowCount * factor)
                   : CompletableFuture.completedFuture(Optional.empty());
             });
