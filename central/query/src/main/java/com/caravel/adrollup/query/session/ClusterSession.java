@@ -5,6 +5,7 @@ import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.query.admission.FlowKeys;
 import com.caravel.adrollup.query.admission.SessionOptions;
 import com.caravel.adrollup.query.admission.Striping;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterSession {
   private static final long MAX_SMALL_MERGE_BYTES = 4 << 20;
+
+  /** A dashboard's top 1,000 from 64 partitions and 16 shards still has the normal priority. */
+  private static final long MAX_SIMPLE_MERGE_BYTES = 32 << 20;
 
   private final SessionManager manager;
   private final List<Shard> shards;
@@ -84,7 +88,9 @@ public final class ClusterSession {
 
   /** Returns the priority of the session's merges, which falls once they are large. Thread-safe. */
   public Priority getMergePriority() {
-    return receivedBytes.get() <= MAX_SMALL_MERGE_BYTES ? Priority.NORMAL : Priority.BULK;
+    long maxBytes =
+        FlowKeys.isSimpleFlow(options.flowKey()) ? MAX_SIMPLE_MERGE_BYTES : MAX_SMALL_MERGE_BYTES;
+    return receivedBytes.get() <= maxBytes ? Priority.NORMAL : Priority.BULK;
   }
 
   /** Returns the flag that is set when the session closes. */
