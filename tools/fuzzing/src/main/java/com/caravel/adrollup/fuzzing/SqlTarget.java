@@ -101,7 +101,12 @@ final class SqlTarget implements FuzzTarget {
           }
 
           @Override
-          public Catalog getCatalog() {
+ public int getProcessId() {
+ return 0;
+ }
+
+ @Override
+ public Catalog getCatalog() {
             return CATALOG;
           }
 

@@ -49,7 +49,12 @@ final class SqlService {
           }
 
           @Override
-          public Catalog getCatalog() {
+ public int getProcessId() {
+ return client.getProcessId();
+ }
+
+ @Override
+ public Catalog getCatalog() {
             Schema schema = queries.getEnvironment().topology().schema();
             Map.Entry<Schema, Catalog> current = catalog;
             if (!current.getKey().equals(schema)) {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.sql.catalog;
 
+import com.caravel.adrollup.model.schema.FieldKind;
 import com.caravel.adrollup.model.event.Amount;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
@@ -15,7 +16,7 @@ import java.util.function.Function;
 /**
  * A column of the table {@code events}.
  *
- * @param field the dimension of a {@link Kind#NAME}, or the event type of a {@link Kind#COUNT}
+ * @param field the dimension of a {@link Kind#NAME}, or the event type of a {@link Kind#COUNT}. For {@link Kind#TYPE} it is empty if some type, such as a retired one, has no count column.
  * @param reader reads the value of a raw event; for a name, its id
  */
 public record EventColumn(
@@ -53,7 +54,8 @@ public record EventColumn(
             Kind.TIME,
             event -> Instant.ofEpochMilli(event.eventTimeMs())));
     columns.add(create("event_id", SqlType.TEXT, Kind.ID, Event::eventId));
-    columns.add(create(TYPE, SqlType.TEXT, Kind.TYPE, event -> schema.getTypeName(event.type())));
+    boolean listsAllTypes = schema.fields().stream().allMatch(field -> field.kind() != FieldKind.EVENT_TYPE || field.isActive());
+    columns.add(new EventColumn(TYPE, SqlType.TEXT, Kind.TYPE, listsAllTypes ? TYPE : "", false, event -> schema.getTypeName(event.type())));
     for (Dimension dimension : schema.listDimensions()) {
       String name = dimension.getFieldName();
       columns.add(

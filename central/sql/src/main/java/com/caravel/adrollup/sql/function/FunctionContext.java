@@ -11,6 +11,9 @@ public interface FunctionContext extends ConversionContext {
 
   String getUser();
 
+ /** Returns the number that identifies the connection to its client, or 0 for none. */
+ int getProcessId();
+
   Instant getStatementTime();
 
   /** Returns a session's setting, or null if there is none of that name. */

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.sql.report;
 
+import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.query.result.ReportRow;
+import com.caravel.adrollup.model.query.TimeGrain;
 import com.caravel.adrollup.model.query.CurrencyCheck;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
@@ -98,6 +101,11 @@ public final class EventReader {
     log.recordAnswer(report.completeness(), query.toMs());
     frame.retainMemory(report.heapBytes());
     return report;
+  }
+
+  /** Returns the UTC days that have events, in order, with the metric {@code events}. */
+  List<ReportRow> countEventsByDay(EventSelection selection) {
+    return fetchReport(selection.createReportRequest(List.of(TimeGrain.DAY.getFieldName()), List.of(Metric.EVENTS.getFieldName())), false).rows();
   }
 
   /** Lets the next read be the only one again, after one that has failed. */

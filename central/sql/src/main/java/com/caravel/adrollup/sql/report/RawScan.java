@@ -1,5 +1,6 @@
 package com.caravel.adrollup.sql.report;
 
+import com.caravel.adrollup.query.result.ReportRow;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.TimeRange;
@@ -73,11 +74,21 @@ final class RawScan {
    */
   private EventSelection narrowRange(EventSelection selection, long eventCount, boolean keepsEnd) {
     TimeRange range = selection.range();
+    List<ReportRow> days = reader.countEventsByDay(selection);
     // The innermost bound is within [lowMs, highMs]. Bounds on quarter hours use rollups.
     long lowMs = range.fromMs();
     long highMs = range.toMs();
-    long keptCount = countEvents(selection);
-    while (keptCount > eventCount + SMALL_EVENT_COUNT && highMs - lowMs > 1) {
+    long keptCount = 0;
+    for (ReportRow day : keepsEnd ? days.reversed() : days) {
+      keptCount += day.getLowBits(Metric.EVENTS);
+      if (keptCount >= eventCount) {
+        lowMs = Math.max(lowMs, day.getLongKey(0));
+        highMs = Math.min(highMs, day.getLongKey(0) + Duration.ofDays(1).toMillis());
+        range = keepsEnd ? new TimeRange(lowMs, range.toMs()) : new TimeRange(range.fromMs(), highMs);
+        break;
+      }
+    }
+    while (keptCount - SMALL_EVENT_COUNT > eventCount && highMs - lowMs > 1) {
       long middleMs = (lowMs + highMs) >>> 1;
       middleMs -= highMs - lowMs > 2 * QUARTER_HOUR_MS ? middleMs % QUARTER_HOUR_MS : 0;
       TimeRange candidate =

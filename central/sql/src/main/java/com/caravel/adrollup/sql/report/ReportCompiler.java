@@ -261,12 +261,7 @@ public final class ReportCompiler {
       return buckets;
     }
     List<ReportRow> days =
-        reader
-            .fetchReport(
-                selection.createReportRequest(
-                    List.of(TimeGrain.DAY.getFieldName()), List.of(Metric.EVENTS.getFieldName())),
-                false)
-            .rows();
+        reader.countEventsByDay(selection);
     TreeSet<Long> dayStartsMs =
         days.stream().map(day -> day.getLongKey(0)).collect(Collectors.toCollection(TreeSet::new));
     List<TimeRange> slices =

@@ -201,7 +201,12 @@ final class RunningQuery implements StatementResult, ExecutionContext {
   }
 
   @Override
-  public Instant getStatementTime() {
+ public int getProcessId() {
+ return host.getProcessId();
+ }
+
+ @Override
+ public Instant getStatementTime() {
     return statementTime;
   }
 

@@ -8,6 +8,9 @@ import java.time.Instant;
 public interface SessionHost {
   String getUser();
 
+ /** Returns the number that identifies the connection to its client, or 0 for none. */
+ int getProcessId();
+
   Catalog getCatalog();
 
   Instant getTime();
