@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.cli.admin.InitCommand;
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.server.config.NodeConfig;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -50,6 +51,20 @@ class InitCommandTest {
   void warnsThatBackupsAreOff(StdOut output) throws IOException {
     assertThat(runInit("cluster", true, "--no-backups")).isZero();
     assertThat(output.capturedString()).contains("Backups are off");
+  }
+
+  @Test
+  void opensTheSqlPortOnlyOnRequestAndOnCentralNodes() throws IOException {
+    assertThat(runInit("closed", true, "--no-backups")).isZero();
+    assertThat(runInit("open", true, "--no-backups", "--sql-port=5432")).isZero();
+
+    assertThat(new ClusterDirectory(root.resolve("closed")).getNodeConfigFile("central-2"))
+        .content()
+        .doesNotContain("sql_bind");
+    ClusterDirectory open = new ClusterDirectory(root.resolve("open"));
+    assertThat(NodeConfig.read(open.getNodeConfigFile("central-2")).sqlBind())
+        .isEqualTo("127.0.0.2:5432");
+    assertThat(open.getNodeConfigFile("east-1")).content().doesNotContain("sql_bind");
   }
 
   @Test

@@ -101,12 +101,12 @@ final class SqlTarget implements FuzzTarget {
           }
 
           @Override
- public int getProcessId() {
- return 0;
- }
+          public int getProcessId() {
+            return 0;
+          }
 
- @Override
- public Catalog getCatalog() {
+          @Override
+          public Catalog getCatalog() {
             return CATALOG;
           }
 

@@ -139,6 +139,10 @@ public final class SqlCommand implements Callable<Integer> {
       TextTable.printRows(table, output);
     }
     output.flush();
+    skipToField(parser, "notices");
+    READER
+        .<JsonNode>readTree(parser)
+        .forEach(notice -> command.commandLine().getErr().println(notice.asText() + "."));
     skipToField(parser, "completeness");
     JsonNode completeness = READER.readTree(parser);
     if (completeness != null && completeness.isObject()) {

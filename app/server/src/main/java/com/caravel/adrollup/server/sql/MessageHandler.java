@@ -249,6 +249,9 @@ final class MessageHandler implements AutoCloseable {
   private void sendRows(Portal portal, int maxRowCount) throws IOException {
     connection.startTimer(session.getSettings().getTimeoutMs());
     StatementResult result = portal.getResult();
+    for (String notice : session.takeNotices()) {
+      writer.writeMessage('N', "SNOTICE", "VNOTICE", "C00000", "M" + notice, "");
+    }
     List<Table.Column> columns =
         Objects.requireNonNullElse(portal.getCommand().columns(), List.of());
     long rowCount = 0;

@@ -7,10 +7,10 @@ import java.util.concurrent.CompletableFuture;
 interface SqlClient {
   Principal getPrincipal();
 
- /** Returns the public half of the key of cancel requests, or 0 if there is none. */
- default int getProcessId() {
- return 0;
- }
+  /** Returns the public half of the key of cancel requests, or 0 if there is none. */
+  default int getProcessId() {
+    return 0;
+  }
 
   /** Throws if the running statement must stop. */
   void checkCancelled();

@@ -53,7 +53,7 @@ final class SqlConnection implements SqlClient {
   private volatile boolean isCancelled;
   private long deadlineMs = Long.MAX_VALUE;
   private long probeTimeMs;
- private long key;
+  private long key;
 
   SqlConnection(MessageChannel channel, Services services) {
     this.channel = channel;
@@ -65,7 +65,7 @@ final class SqlConnection implements SqlClient {
     channel.configureSocket();
     channel.setTimeout(LOGIN_TIMEOUT);
     long startNanos = System.nanoTime();
-    
+
     try {
       Login login = Login.readLogin(channel, writer, services);
       if (login == null) {
@@ -99,12 +99,12 @@ final class SqlConnection implements SqlClient {
   }
 
   @Override
- public int getProcessId() {
- return (int) (key >> Integer.SIZE);
- }
+  public int getProcessId() {
+    return (int) (key >> Integer.SIZE);
+  }
 
- @Override
- public void checkCancelled() {
+  @Override
+  public void checkCancelled() {
     long nowMs = Clock.SYSTEM.getMonotonicMs();
     if (isCancelled || nowMs > deadlineMs) {
       throw SqlState.QUERY_CANCELED.createError(

@@ -172,6 +172,8 @@ final class SqlRoute {
       json.writeEndArray();
     }
     json.writeEndArray();
+    json.writeFieldName("notices");
+    json.writeRawValue(Json.MAPPER.writeValueAsString(session.takeNotices()));
     json.writeFieldName("completeness");
     json.writeRawValue(Json.MAPPER.writeValueAsString(session.getCompleteness()));
     json.writeEndObject();

@@ -49,12 +49,12 @@ final class SqlService {
           }
 
           @Override
- public int getProcessId() {
- return client.getProcessId();
- }
+          public int getProcessId() {
+            return client.getProcessId();
+          }
 
- @Override
- public Catalog getCatalog() {
+          @Override
+          public Catalog getCatalog() {
             Schema schema = queries.getEnvironment().topology().schema();
             Map.Entry<Schema, Catalog> current = catalog;
             if (!current.getKey().equals(schema)) {

@@ -34,5 +34,6 @@ paths:
                       required: [name, type]
                       properties: {name: {type: string}, type: {type: string}}
                   rows: {type: array, items: {type: array}}
+                  notices: {type: array, items: {type: string}}
                   completeness: {type: [object, "null"]}
         default: {$ref: "#/components/responses/Problem"}

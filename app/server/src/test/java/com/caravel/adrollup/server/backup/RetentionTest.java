@@ -66,6 +66,7 @@ class RetentionTest {
       waitForRetention(
           cluster, retention -> retention.rawFloorMs() == BillingCluster.MARCH_MS + 20 * DAY_MS);
       assertThat(countClicks(cluster, "2026-03-11")).isEqualTo(21);
+      checkSqlWithoutLowerBound(cluster);
       assertThat(
               cluster
                   .sendRequest("central-1", Scope.ADMIN, "/v1/query", createQuery("2026-03-10"))
@@ -154,6 +155,30 @@ class RetentionTest {
     return Json.MAPPER.treeToValue(
         cluster.fetchJson("central-1", TopologyFeature.OBSERVATION_PATH, null),
         ClusterObservation.class);
+  }
+
+  /** The rollup floor is 11 March, and the raw floor 21 March. */
+  private static void checkSqlWithoutLowerBound(BillingCluster cluster) throws Exception {
+    Map<String, String> expectedRowsBySql =
+        Map.of(
+            "SELECT count(*) FROM events", "[[21]]",
+            "SELECT min(event_time)::date FROM (SELECT * FROM events LIMIT 100) e",
+                "[[\"2026-03-21\"]]",
+            "SELECT DISTINCT creative, publisher, os FROM events", "[[0,\"\",\"\"]]");
+    for (Map.Entry<String, String> entry : expectedRowsBySql.entrySet()) {
+      assertThat(
+              cluster.fetchJson("central-1", "/v1/sql", Map.of("sql", entry.getKey())).get("rows"))
+          .hasToString(entry.getValue());
+    }
+    for (String sql :
+        List.of(
+            "SELECT creative, publisher, os, count(*) FROM events GROUP BY 1, 2, 3",
+            "SELECT sum(cost_micros / 2) FROM events")) {
+      assertThat(
+              TestCluster.getOutcome(
+                  cluster.sendRequest("central-1", Scope.ADMIN, "/v1/sql", Map.of("sql", sql))))
+          .isEqualTo("400 data_expired");
+    }
   }
 
   private static void executeChange(BillingCluster cluster, TopologyChange change)

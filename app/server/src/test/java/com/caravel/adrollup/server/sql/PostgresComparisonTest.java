@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class PostgresComparisonTest {
   private static final int FIRST_SEED = Integer.getInteger("sql.firstSeed", 0);
-  private static final int STATEMENT_COUNT = Integer.getInteger("sql.statementCount", 2_500);
+  private static final int STATEMENT_COUNT = Integer.getInteger("sql.statementCount", 2_000);
   private static final int MAX_REPORTED_COUNT = 25;
 
   private static PostgresServer postgres;

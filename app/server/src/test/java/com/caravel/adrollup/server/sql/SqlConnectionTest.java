@@ -29,6 +29,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -209,6 +210,38 @@ class SqlConnectionTest {
         isSending.set(false);
       }
       sender.get();
+    }
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  void statementStartsAgainAfterTheLossOfAReplica() throws Exception {
+    String sql =
+        "SELECT count(DISTINCT n), count(*) FROM (SELECT (SELECT count(*) FROM events WHERE campaign <> i) AS n FROM generate_series(100, 599) i) t";
+    try (ExecutorService executor = Executors.newSingleThreadExecutor();
+        Connection connection = cluster.connect(cluster.createEuroToken())) {
+      Future<List<String>> answer = executor.submit(() -> SqlCluster.fetchLines(connection, sql));
+      AtomicReference<String> replica = new AtomicReference<>();
+      TestCluster.waitUntil(
+          () -> {
+            for (String name : List.of("central-4", "central-5", "central-6")) {
+              if (cluster
+                      .nodes
+                      .getContext(name)
+                      .getComponent(QueryService.class)
+                      .fetchStatus()
+                      .get()
+                      .sessionCount()
+                  > 0) {
+                replica.set(name);
+              }
+            }
+            return replica.get() != null;
+          });
+
+      cluster.nodes.stopNode(replica.get());
+
+      assertThat(answer.get()).containsExactly("1|500");
     }
   }
 

@@ -1,11 +1,11 @@
 package com.caravel.adrollup.sql.catalog;
 
-import com.caravel.adrollup.model.schema.FieldKind;
 import com.caravel.adrollup.model.event.Amount;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.query.FieldNames;
+import com.caravel.adrollup.model.schema.FieldKind;
 import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.sql.type.SqlType;
 import java.time.Instant;
@@ -16,7 +16,8 @@ import java.util.function.Function;
 /**
  * A column of the table {@code events}.
  *
- * @param field the dimension of a {@link Kind#NAME}, or the event type of a {@link Kind#COUNT}. For {@link Kind#TYPE} it is empty if some type, such as a retired one, has no count column.
+ * @param field the dimension of a {@link Kind#NAME}, or the event type of a {@link Kind#COUNT}. For
+ *     {@link Kind#TYPE} it is empty if some type, such as a retired one, has no count column.
  * @param reader reads the value of a raw event; for a name, its id
  */
 public record EventColumn(
@@ -54,8 +55,17 @@ public record EventColumn(
             Kind.TIME,
             event -> Instant.ofEpochMilli(event.eventTimeMs())));
     columns.add(create("event_id", SqlType.TEXT, Kind.ID, Event::eventId));
-    boolean listsAllTypes = schema.fields().stream().allMatch(field -> field.kind() != FieldKind.EVENT_TYPE || field.isActive());
-    columns.add(new EventColumn(TYPE, SqlType.TEXT, Kind.TYPE, listsAllTypes ? TYPE : "", false, event -> schema.getTypeName(event.type())));
+    boolean listsAllTypes =
+        schema.fields().stream()
+            .allMatch(field -> field.kind() != FieldKind.EVENT_TYPE || field.isActive());
+    columns.add(
+        new EventColumn(
+            TYPE,
+            SqlType.TEXT,
+            Kind.TYPE,
+            listsAllTypes ? TYPE : "",
+            false,
+            event -> schema.getTypeName(event.type())));
     for (Dimension dimension : schema.listDimensions()) {
       String name = dimension.getFieldName();
       columns.add(

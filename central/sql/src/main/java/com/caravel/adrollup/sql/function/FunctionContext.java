@@ -11,8 +11,8 @@ public interface FunctionContext extends ConversionContext {
 
   String getUser();
 
- /** Returns the number that identifies the connection to its client, or 0 for none. */
- int getProcessId();
+  /** Returns the number that identifies the connection to its client, or 0 for none. */
+  int getProcessId();
 
   Instant getStatementTime();
 

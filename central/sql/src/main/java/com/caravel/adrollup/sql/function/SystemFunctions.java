@@ -52,7 +52,7 @@ final class SystemFunctions {
         "pg_type_is_visible(oid):bool pg_function_is_visible(oid):bool pg_collation_is_visible(oid):bool",
         _ -> true);
     functions.add("pg_backend_pid():int4", call -> (long) call.getContext().getProcessId());
- functions.add("pg_my_temp_schema():oid", _ -> 0L);
+    functions.add("pg_my_temp_schema():oid", _ -> 0L);
     functions.add(
         "pg_table_is_visible(oid):bool",
         call ->

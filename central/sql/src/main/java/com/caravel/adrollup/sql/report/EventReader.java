@@ -1,13 +1,13 @@
 package com.caravel.adrollup.sql.report;
 
-import com.caravel.adrollup.model.query.Metric;
-import com.caravel.adrollup.query.result.ReportRow;
-import com.caravel.adrollup.model.query.TimeGrain;
 import com.caravel.adrollup.model.query.CurrencyCheck;
+import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.TimeGrain;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.Report;
+import com.caravel.adrollup.query.result.ReportRow;
 import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.sql.catalog.EventColumn;
 import com.caravel.adrollup.sql.error.SqlState;
@@ -18,6 +18,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ public final class EventReader {
   private final Map<NameKey, Map<Long, String>> names = new HashMap<>();
   private final Map<Integer, List<Object>> joinValuesByColumn = new HashMap<>();
   private final Set<EventSelection> combinedSelections = new LinkedHashSet<>();
+  private final Set<Integer> aggregatedScanIds = new HashSet<>();
   private int readCount;
   private boolean hasFinishedReading;
   private boolean readsRawEvents;
@@ -77,7 +79,18 @@ public final class EventReader {
 
   /** Returns the raw events of {@code scan}. */
   public Cursor openRawScan(Plan.EventScan scan, RowDemand demand) {
-    return new RawScan(this, scan, frame).open(selectEvents(scan), demand);
+    long floorMs =
+        aggregatedScanIds.contains(scan.getId())
+            ? getLimits().rollupFloorMs()
+            : getLimits().rawFloorMs();
+    return new RawScan(this, scan, frame).open(selectEvents(scan).applyFloor(floorMs), demand);
+  }
+
+  /**
+   * Makes raw events of {@code scan} start where a report would, so that its sums agree or fail.
+   */
+  void markAggregated(Plan.EventScan scan) {
+    aggregatedScanIds.add(scan.getId());
   }
 
   EventSelection selectEvents(Plan.EventScan scan) {
@@ -98,14 +111,18 @@ public final class EventReader {
     countRead("/v1/query", request);
     Report report = source.fetchReport(query, isOnlyRead);
     hasFinishedReading = isOnlyRead;
-    log.recordAnswer(report.completeness(), query.toMs());
+    log.recordAnswer(report.completeness(), query);
     frame.retainMemory(report.heapBytes());
     return report;
   }
 
   /** Returns the UTC days that have events, in order, with the metric {@code events}. */
   List<ReportRow> countEventsByDay(EventSelection selection) {
-    return fetchReport(selection.createReportRequest(List.of(TimeGrain.DAY.getFieldName()), List.of(Metric.EVENTS.getFieldName())), false).rows();
+    return fetchReport(
+            selection.createReportRequest(
+                List.of(TimeGrain.DAY.getFieldName()), List.of(Metric.EVENTS.getFieldName())),
+            false)
+        .rows();
   }
 
   /** Lets the next read be the only one again, after one that has failed. */
@@ -121,7 +138,7 @@ public final class EventReader {
     countRead("/v1/raw/export", request);
     EventSource.RawEvents events = source.openEvents(request);
     readsRawEvents = true;
-    log.recordAnswer(events.completeness(), events.query().toMs());
+    log.recordAnswer(events.completeness(), events.query());
     return events;
   }
 

@@ -81,7 +81,13 @@ final class GroupScan {
             });
     keys.addAll(keySet);
     splitTypes =
-        readsType && metrics.isEmpty() && scan.columnsById().values().stream().noneMatch(column -> column.kind() == EventColumn.Kind.TYPE && column.field().isEmpty()) ? scan.columnsById().values().stream()
+        readsType
+                && metrics.isEmpty()
+                && scan.columnsById().values().stream()
+                    .noneMatch(
+                        column ->
+                            column.kind() == EventColumn.Kind.TYPE && column.field().isEmpty())
+            ? scan.columnsById().values().stream()
                 .filter(column -> column.kind() == EventColumn.Kind.COUNT)
                 .toList()
             : List.of();

@@ -1,9 +1,9 @@
 package com.caravel.adrollup.sql.report;
 
-import com.caravel.adrollup.query.result.ReportRow;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.query.result.ReportRow;
 import com.caravel.adrollup.sql.catalog.EventColumn;
 import com.caravel.adrollup.sql.plan.Cursor;
 import com.caravel.adrollup.sql.plan.Expression;
@@ -33,7 +33,7 @@ final class RawScan {
   }
 
   Cursor open(EventSelection requested, RowDemand demand) {
-    EventSelection selection = requested.applyFloor(reader.getLimits().rawFloorMs());
+    EventSelection selection = requested;
     if (selection.isEmpty()) {
       return () -> false;
     }
@@ -84,7 +84,8 @@ final class RawScan {
       if (keptCount >= eventCount) {
         lowMs = Math.max(lowMs, day.getLongKey(0));
         highMs = Math.min(highMs, day.getLongKey(0) + Duration.ofDays(1).toMillis());
-        range = keepsEnd ? new TimeRange(lowMs, range.toMs()) : new TimeRange(range.fromMs(), highMs);
+        range =
+            keepsEnd ? new TimeRange(lowMs, range.toMs()) : new TimeRange(range.fromMs(), highMs);
         break;
       }
     }

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.sql.report;
 
+import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.result.Completeness;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 
@@ -8,6 +9,6 @@ public interface ReadLog {
   /** Records the request of a read that is about to start. */
   void recordRequest(String route, ObjectNode request);
 
-  /** Records an answer for a range that ends at {@code toMs}, or throws if it may not be used. */
-  void recordAnswer(Completeness completeness, long toMs);
+  /** Records the answer to {@code query}, or throws if it may not be used. */
+  void recordAnswer(Completeness completeness, ReportQuery query);
 }

@@ -2,7 +2,6 @@ package com.caravel.adrollup.sql.report;
 
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.Metric;
-import com.caravel.adrollup.model.query.TimeGrain;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.time.Zone;
 import com.caravel.adrollup.query.result.ReportRow;
@@ -76,6 +75,9 @@ public final class ReportCompiler {
       Plan.Aggregate aggregate, RowDemand demand, EventReader reader, Frame frame) {
     List<Expression> pathExpressions = new ArrayList<>();
     Plan.EventScan scan = findScan(aggregate.input(), pathExpressions);
+    if (scan != null && aggregate.calls().stream().anyMatch(call -> !call.hasName("min", "max"))) {
+      reader.markAggregated(scan);
+    }
     return scan == null
         ? null
         : new ReportCompiler(reader, frame, aggregate, scan).compile(pathExpressions, demand);
@@ -260,8 +262,7 @@ public final class ReportCompiler {
     if (buckets == null || buckets.slices().size() <= FEW_SLICES) {
       return buckets;
     }
-    List<ReportRow> days =
-        reader.countEventsByDay(selection);
+    List<ReportRow> days = reader.countEventsByDay(selection);
     TreeSet<Long> dayStartsMs =
         days.stream().map(day -> day.getLongKey(0)).collect(Collectors.toCollection(TreeSet::new));
     List<TimeRange> slices =

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.sql.session;
 
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.time.Zone;
 import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.Timestamp;
@@ -122,7 +123,22 @@ final class RunningQuery implements StatementResult, ExecutionContext {
   }
 
   @Override
-  public void recordAnswer(Completeness completeness, long toMs) {
+  public void recordAnswer(Completeness completeness, ReportQuery query) {
+    query.listUsedFields().stream()
+        .filter(field -> field.declaredAtMs() > query.fromMs())
+        .forEach(
+            field ->
+                session.addNotice(
+                    "The range starts before %s was declared, at %s"
+                        .formatted(field.name(), Instant.ofEpochMilli(field.declaredAtMs()))));
+    completeness
+        .dataLoss()
+        .forEach(
+            loss ->
+                session.addNotice(
+                    "Events of the site %s were declared lost at %s"
+                        .formatted(loss.site(), loss.declaredAt())));
+    long toMs = query.toMs();
     maxToMs = Math.max(maxToMs, toMs);
     session.setCompleteness(
         new Completeness(
@@ -201,12 +217,12 @@ final class RunningQuery implements StatementResult, ExecutionContext {
   }
 
   @Override
- public int getProcessId() {
- return host.getProcessId();
- }
+  public int getProcessId() {
+    return host.getProcessId();
+  }
 
- @Override
- public Instant getStatementTime() {
+  @Override
+  public Instant getStatementTime() {
     return statementTime;
   }
 

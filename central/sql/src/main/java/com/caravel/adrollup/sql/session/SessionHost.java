@@ -8,8 +8,8 @@ import java.time.Instant;
 public interface SessionHost {
   String getUser();
 
- /** Returns the number that identifies the connection to its client, or 0 for none. */
- int getProcessId();
+  /** Returns the number that identifies the connection to its client, or 0 for none. */
+  int getProcessId();
 
   Catalog getCatalog();
 

@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,6 +49,7 @@ public final class SqlSession implements ConversionContext, AutoCloseable {
   private final Deque<Savepoint> savepoints = new ArrayDeque<>();
   private final Consumer<@Nullable String> deallocateAction;
   private final SessionSettings initialSettings = new SessionSettings();
+  private final Set<String> notices = new LinkedHashSet<>();
   private SessionSettings settings;
 
   /** The settings after a commit, which lack those of SET LOCAL, and after a rollback. */
@@ -151,6 +153,7 @@ public final class SqlSession implements ConversionContext, AutoCloseable {
   /** Fails the transaction after an error. A failed portal must not continue, so all are closed. */
   public void abortCommands() {
     close();
+    notices.clear();
     if (state == TransactionState.IDLE) {
       endTransaction(false);
     } else {
@@ -193,6 +196,17 @@ public final class SqlSession implements ConversionContext, AutoCloseable {
   @Override
   public void close() {
     List.copyOf(portals.keySet()).forEach(this::closePortal);
+  }
+
+  /** Returns and removes the remarks on the answers since the last call. */
+  public List<String> takeNotices() {
+    List<String> taken = List.copyOf(notices);
+    notices.clear();
+    return taken;
+  }
+
+  void addNotice(String message) {
+    notices.add(message);
   }
 
   void setCompleteness(Completeness newCompleteness) {
