@@ -10,7 +10,7 @@ public final class StoreSettings {
       Setting.ofDuration(
           "store_flush_interval",
           "10s",
-          "Longest time for which a replica holds folded events in memory only.");
+          "Longest time for which a replica holds folded events in memory only, unless they span over 256 days.");
   public static final Setting<Integer> MEMTABLE_ROWS =
       Setting.ofInt(
           "store_memtable_rows",
