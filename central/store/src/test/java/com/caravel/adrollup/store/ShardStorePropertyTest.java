@@ -80,6 +80,14 @@ class ShardStorePropertyTest {
       model.assertMatches(snapshot, random);
       assertThat(status.eventCount()).isEqualTo(model.countEvents());
       assertThat(snapshot.computeHourDigests()).isEqualTo(computeShuffledDigests(seed));
+      // A recount merges the rows of all dictionary generations by their hashes.
+      long[] digest = {0};
+      snapshot.visitHashes(
+          ExportRequest.ALL, rows -> digest[0] += rows.sumDigestTerms(/* areSuperseded= */ false));
+      snapshot.visitSupersededHashes(
+          ExportRequest.ALL, rows -> digest[0] += rows.sumDigestTerms(/* areSuperseded= */ true));
+      assertThat(digest[0])
+          .isEqualTo(snapshot.computeHourDigests().stream().mapToLong(HourDigest::digest).sum());
     }
     assertThat(fixture.await(fixture.getStore().scrub())).isTrue();
     fixture.getSimulation().runFor(1000);

@@ -21,6 +21,20 @@ public final class BlockHashes implements RowHashes {
 
   /** Replaces the contents by the hashes of at most one block of rows. */
   void hashRows(RowBuffer rows, long advertiser, Dictionary dictionary) {
+    readIdentities(rows, advertiser);
+    System.arraycopy(identityHashes, 0, bodyHashes, 0, rowCount);
+    BodyHasher.hashRows(rows, dictionary, bodyHashes);
+  }
+
+  /** Works like {@link #hashRows} for {@link HashedRows}. */
+  void copyHashes(RowBuffer rows, long advertiser) {
+    readIdentities(rows, advertiser);
+    for (int row = 0; row < rowCount; row++) {
+      bodyHashes[row] = HashedRows.getBodyHash(rows, row);
+    }
+  }
+
+  private void readIdentities(RowBuffer rows, long advertiser) {
     rowCount = rows.getRowCount();
     voidCount = 0;
     for (int row = 0; row < rowCount; row++) {
@@ -29,8 +43,6 @@ public final class BlockHashes implements RowHashes {
       voidCount += rows.isVoid(row) ? 1 : 0;
     }
     rows.computeIdentityHashes(advertiser, identityHashes);
-    System.arraycopy(identityHashes, 0, bodyHashes, 0, rowCount);
-    BodyHasher.hashRows(rows, dictionary, bodyHashes);
   }
 
   @Override

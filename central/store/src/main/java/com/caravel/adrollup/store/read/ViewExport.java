@@ -55,13 +55,20 @@ final class ViewExport implements RowExport {
   /** The remaining runs of the current advertiser. */
   private Iterator<List<RowRun>> windows = Collections.emptyIterator();
 
+  /** Whether the rows are read only for their hashes. */
+  private boolean needsOnlyHashes;
+
   private long nextDayFromMs;
   private @Nullable AdvertiserRows current;
   private @Nullable CodedRowFilter codedFilter;
   private @Nullable Dictionary overlay;
 
   private record AdvertiserRows(
-      long advertiser, Dictionary baseDictionary, RowDifference rows, RowBuffer block) {}
+      long advertiser,
+      Dictionary baseDictionary,
+      RowDifference rows,
+      RowBuffer block,
+      boolean isHashed) {}
 
   ViewExport(
       StoreView view, ExportRequest request, BodySelection selection, @Nullable RowFilter filter) {
@@ -111,11 +118,16 @@ final class ViewExport implements RowExport {
   static void visitHashes(
       StoreView view, ExportRequest request, BodySelection selection, Consumer<RowHashes> visitor) {
     ViewExport export = new ViewExport(view, request, selection, null, new LinkedHashMap<>());
+    export.needsOnlyHashes = true;
     BlockHashes hashes = new BlockHashes();
     for (AdvertiserRows source = export.readBlock(Table.BLOCK_ROW_COUNT);
         source != null;
         source = export.readBlock(Table.BLOCK_ROW_COUNT)) {
-      hashes.hashRows(source.block(), source.advertiser(), source.rows().getDictionary());
+      if (source.isHashed()) {
+        hashes.copyHashes(source.block(), source.advertiser());
+      } else {
+        hashes.hashRows(source.block(), source.advertiser(), source.rows().getDictionary());
+      }
       visitor.accept(hashes);
     }
   }
@@ -165,6 +177,21 @@ final class ViewExport implements RowExport {
     List<RowRun> runs = windows.next();
     long advertiser = runs.getFirst().getAdvertiser();
     Dictionary baseDictionary = selectBaseDictionary(runs);
+    boolean isHashed =
+        needsOnlyHashes
+            && runs.stream().anyMatch(run -> run.source().getDictionary() != baseDictionary);
+    if (isHashed) {
+      runs =
+          runs.stream()
+              .map(
+                  run ->
+                      new RowRun(
+                          new HashedRows(run.source(), advertiser, baseDictionary),
+                          run.sectionId(),
+                          run.startRow(),
+                          run.endRow()))
+              .toList();
+    }
     Dictionary dictionary = selectDictionary(runs, baseDictionary);
     List<RowRun> retractions = RowRun.selectRuns(runs, Sections::isRetraction);
     List<RowRun> rows = RowRun.selectRuns(runs, id -> !Sections.isRetraction(id));
@@ -181,7 +208,8 @@ final class ViewExport implements RowExport {
                 dictionary,
                 idWordCount,
                 /* ordersBodies= */ false),
-            new RowBuffer(idWordCount, 0));
+            new RowBuffer(idWordCount, 0),
+            isHashed);
     return true;
   }
 
