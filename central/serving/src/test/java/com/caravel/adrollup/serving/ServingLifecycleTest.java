@@ -452,6 +452,24 @@ class ServingLifecycleTest {
   }
 
   @Test
+  void reportOfAllAdvertisersNeedsNoRestartWhenABucketIsUnavailable() {
+    ObjectNode request = createRequest(SMALL, "advertiser").without("advertiser");
+    cluster.waitForTables();
+    long servingRowCount =
+        ServingCluster.countServingRows(cluster.checkRequest(COORDINATOR, request));
+    assertThat(servingRowCount).isPositive();
+
+    listHolders(SMALL).forEach(name -> cluster.simulation.getMachine(name).setPaused(true));
+
+    assertThat(
+            ServingCluster.countServingRows(
+                cluster.checkRequest(findOtherNode(listHolders(SMALL)), request)))
+        .isZero();
+    listHolders(SMALL).forEach(name -> cluster.simulation.getMachine(name).setPaused(false));
+    assertThat(cluster.sumStatuses(status -> status.routing().restartCount())).isZero();
+  }
+
+  @Test
   void smallDaysStayOnTheShards() {
     cluster.waitForTables();
 

@@ -37,6 +37,7 @@ class UniqueValuesTest {
     assertThat(cluster.sumStatuses(ServingStatus::tableBytes)).isBetween(1L, EVENT_COUNT / 10L);
     assertThat(countServingRows(cluster, "placement")).isZero();
     assertThat(countServingRows(cluster, "publisher")).isPositive();
+    assertThat(cluster.sumStatuses(status -> status.routing().restartCount())).isZero();
   }
 
   private static long countServingRows(ServingCluster cluster, String key) {

@@ -7,33 +7,22 @@ import com.caravel.adrollup.engine.result.ResultMerger;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.engine.result.SumColumn;
-import com.caravel.adrollup.model.event.Dimension;
-import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
-import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.report.GroupSources;
 import com.caravel.adrollup.query.session.ClusterSession;
-import com.caravel.adrollup.serving.lifecycle.DayLayout;
 import com.caravel.adrollup.serving.placement.TableSlot;
-import com.caravel.adrollup.serving.shard.DigestMap;
 import com.caravel.adrollup.serving.shard.TableSpan;
 import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.SavedRange;
 import com.caravel.adrollup.transport.Futures;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -51,15 +40,18 @@ final class MultiAdvertiserPlan {
 
   private final ReportRoute route;
   private final ReportQuery query;
-  private final List<TableSpan> spans = new ArrayList<>();
-  private final Map<Long, RowDigest> sealDigestsByDay = new TreeMap<>();
-  private final Map<TableSlot, SortedMap<Long, RowDigest>> digestsBySlot = new LinkedHashMap<>();
+  private final MultiAdvertiserLocator.Tables tables;
+  private final List<TableSpan> spans;
 
-  MultiAdvertiserPlan(ReportRoute route, ReportQuery query) {
+  private MultiAdvertiserPlan(
+      ReportRoute route, ReportQuery query, MultiAdvertiserLocator.Tables tables) {
     this.route = route;
     this.query = query;
-    TimeRange range = TablePlan.getWholeCells(query);
-    route.context().catalog().getLayouts(range.fromMs(), range.toMs()).forEach(this::addDay);
+    this.tables = tables;
+    spans =
+        tables.sealDigestsByDay().keySet().stream()
+            .map(day -> new TableSpan(day, SavedRange.SEALED_CUTOFF_MS))
+            .toList();
   }
 
   static boolean supportsQuery(ReportQuery query) {
@@ -67,20 +59,22 @@ final class MultiAdvertiserPlan {
   }
 
   /** Returns the report's sources, unless no table is worth reading. */
-  CompletableFuture<Optional<GroupSources>> fetchSources() {
-    HolderRanker ranker = new HolderRanker(route.context(), query, route.exclusions());
+  static CompletableFuture<Optional<GroupSources>> planSources(
+      ReportRoute route, ReportQuery query) {
+    return new MultiAdvertiserLocator(route, query)
+        .findTables()
+        .thenCompose(
+            tables ->
+                tables.slots().isEmpty()
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : new MultiAdvertiserPlan(route, query, tables).fetchSources());
+  }
+
+  private CompletableFuture<Optional<GroupSources>> fetchSources() {
     List<LayerScanner> scanners = new ArrayList<>();
-    for (TableSlot slot : selectSlots()) {
-      List<String> holders = ranker.rankHolders(slot);
-      if (holders.stream().allMatch(route.context()::isSuspect)) {
-        return CompletableFuture.completedFuture(Optional.empty());
-      }
-      DigestMap digests = DigestMap.of(Objects.requireNonNull(digestsBySlot.get(slot)));
-      TableLayer layer = new TableLayer(List.of(new TableLayer.Holding(slot, holders)), spans);
-      scanners.add(new LayerScanner(route, layer, digests, query, query, List.of()));
-    }
-    if (scanners.isEmpty()) {
-      return CompletableFuture.completedFuture(Optional.empty());
+    for (MultiAdvertiserLocator.SlotTables slot : tables.slots()) {
+      TableLayer layer = new TableLayer(List.of(slot.holding()), spans);
+      scanners.add(new LayerScanner(route, layer, slot.digestsByDay(), query, query, List.of()));
     }
     int roundRowCount = route.context().getLimits().maxRoundRowCount();
     GroupSelection selection =
@@ -95,37 +89,9 @@ final class MultiAdvertiserPlan {
         .thenCompose(tableParts -> shards.thenCompose(parts -> addParts(tableParts, parts)));
   }
 
-  private void addDay(long dayStartMs, DayLayout layout) {
-    TableSpan span = new TableSpan(dayStartMs, SavedRange.SEALED_CUTOFF_MS);
-    if (route.exclusions().days.contains(dayStartMs)
-        || route.context().state().wasUnconfirmed(TableSlot.ALL_ADVERTISERS, span)) {
-      return;
-    }
-    Map<TableSlot, RowDigest> digests = layout.getDigestsBySummarySlot();
-    if (!digests.isEmpty()) {
-      spans.add(span);
-      sealDigestsByDay.put(dayStartMs, layout.sumSealDigests());
-      digests.forEach(
-          (slot, digest) ->
-              digestsBySlot.computeIfAbsent(slot, _ -> new TreeMap<>()).put(dayStartMs, digest));
-    }
-  }
-
-  /** Returns the slots that can have an advertiser that the filter lists. */
-  private List<TableSlot> selectSlots() {
-    List<TableSlot> slots = new ArrayList<>(digestsBySlot.keySet());
-    for (Filter conjunct : query.filter().getConjuncts()) {
-      if (conjunct instanceof Filter.IdIn ids && ids.dimension().equals(Dimension.ADVERTISER)) {
-        Set<Integer> buckets =
-            ids.values().stream().map(TableSlot::findBucket).collect(Collectors.toSet());
-        slots.removeIf(slot -> !buckets.contains(slot.bucket()));
-      }
-    }
-    return slots;
-  }
-
   private CompletableFuture<Optional<GroupSources>> addParts(
       List<PartialResult> tableParts, ShardParts shards) {
+    Map<Long, RowDigest> sealDigestsByDay = tables.sealDigestsByDay();
     List<Long> changedDays = new ArrayList<>(sealDigestsByDay.keySet());
     changedDays.removeIf(
         day ->

@@ -37,7 +37,7 @@ final class ServingPlanner implements SourcePlanner {
     if (mayReadTables(query)) {
       sources =
           query.advertiser() == null
-              ? new MultiAdvertiserPlan(route, query).fetchSources()
+              ? MultiAdvertiserPlan.planSources(route, query)
               : planAdvertiser(query, route);
     }
     return sources.thenApply(found -> found.orElseGet(() -> new ShardSources(route, query)));

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.routing;
 
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.serving.routing.TableProtocol.LookupRequest;
 import com.caravel.adrollup.serving.shard.TableSpan;
@@ -12,8 +13,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +30,22 @@ final class TableDirectory {
   private record Key(String nodeName, TableSlot slot) {}
 
   /** The spans of one slot on one node, by day and in ascending order of cutoffs. */
-  record Entry(Map<Long, List<TableSpan>> spansByDay, long fetchTimeMs) {}
+  record Entry(
+      Map<Long, List<TableSpan>> spansByDay,
+      Map<String, List<Long>> daysByOmittedDimension,
+      long fetchTimeMs) {
+    /** Returns the days whose tables lack one of {@code dimensions}. */
+    Stream<Long> streamUnusableDays(Set<Dimension> dimensions) {
+      return daysByOmittedDimension.isEmpty()
+          ? Stream.empty()
+          : dimensions.stream()
+              .flatMap(
+                  dimension ->
+                      daysByOmittedDimension
+                          .getOrDefault(dimension.getFieldName(), List.of())
+                          .stream());
+    }
+  }
 
   private final NodeEnvironment environment;
   private final RoutingState state;
@@ -93,7 +111,7 @@ final class TableDirectory {
                     (response, failure) -> {
                       slots.forEach(slot -> pendingLookups.remove(new Key(nodeName, slot)));
                       if (failure == null) {
-                        putEntries(nodeName, slots, response.body().spansBySlot());
+                        putEntries(nodeName, slots, response.body().slots());
                       } else {
                         state.recordSilence(nodeName);
                       }
@@ -102,12 +120,15 @@ final class TableDirectory {
     return lookup;
   }
 
-  private void putEntries(String nodeName, List<TableSlot> slots, List<List<TableSpan>> spans) {
+  private void putEntries(
+      String nodeName, List<TableSlot> slots, List<TableProtocol.SlotTables> tables) {
     for (int index = 0; index < slots.size(); index++) {
       entries.putLast(
           new Key(nodeName, slots.get(index)),
           new Entry(
-              spans.get(index).stream().collect(Collectors.groupingBy(TableSpan::dayStartMs)),
+              tables.get(index).spans().stream()
+                  .collect(Collectors.groupingBy(TableSpan::dayStartMs)),
+              tables.get(index).daysByOmittedDimension(),
               environment.clock().getMonotonicMs()));
     }
   }

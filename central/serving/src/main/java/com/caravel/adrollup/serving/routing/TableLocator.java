@@ -203,7 +203,10 @@ final class TableLocator {
       entries.add(entry);
     }
     List<TableSpan> spans = new ArrayList<>();
-    for (Long day : searches.getFirst().days()) {
+    Set<Dimension> dimensions = query.getRequiredDimensions();
+    SortedSet<Long> days = new TreeSet<>(searches.getFirst().days());
+    entries.forEach(entry -> entry.streamUnusableDays(dimensions).forEach(days::remove));
+    for (Long day : days) {
       List<TableSpan> common =
           new ArrayList<>(entries.getFirst().spansByDay().getOrDefault(day, List.of()));
       entries.forEach(entry -> common.retainAll(entry.spansByDay().getOrDefault(day, List.of())));

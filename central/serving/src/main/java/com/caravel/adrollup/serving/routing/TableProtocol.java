@@ -1,6 +1,7 @@
 package com.caravel.adrollup.serving.routing;
 
 import com.caravel.adrollup.engine.result.GroupSelection;
+import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.session.Codec;
 import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.serving.exchange.Chunk;
@@ -16,6 +17,7 @@ import com.caravel.adrollup.transport.Endpoint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class TableProtocol {
   static final Endpoint<LookupRequest, LookupResponse> LOOKUP =
       new Endpoint<>("serving.look_up", LookupRequest.class, LookupResponse.class, Access.CENTRAL);
+
+  static final Endpoint<DigestRequest, DigestResponse> SUM_DIGESTS =
+      new Endpoint<>(
+          "serving.sum_digests", DigestRequest.class, DigestResponse.class, Access.CENTRAL);
 
   /**
    * The request's payload is a {@link TableScan}. The response's is a {@link SourceOutput}, unless
@@ -52,8 +58,17 @@ final class TableProtocol {
   /** Asks for the spans of the verified tables of {@code slots} that stand for an advertiser. */
   record LookupRequest(long advertiser, List<TableSlot> slots) {}
 
-  /** Has the spans of each of the request's slots. */
-  record LookupResponse(List<List<TableSpan>> spansBySlot) {}
+  /** Describes each of the request's slots. */
+  record LookupResponse(List<SlotTables> slots) {}
+
+  /** The spans of one slot, and by field name the days on which a table lacks that dimension. */
+  record SlotTables(List<TableSpan> spans, Map<String, List<Long>> daysByOmittedDimension) {}
+
+  /** Asks for the digest of all advertisers in each sealed table of {@code slots} in a range. */
+  record DigestRequest(TimeRange range, List<TableSlot> slots) {}
+
+  /** Has the digests of each of the request's slots, by day. */
+  record DigestResponse(List<DigestMap> digestsBySlot) {}
 
   record ScanId(long value) {}
 
