@@ -40,4 +40,9 @@ public interface JobControl {
 
   /** Records that {@code costNanos} of the announced work are done. */
   default void recordWork(long costNanos) {}
+
+  /** Returns the sum of {@link #recordWork}, or 0 if this control does not count it. */
+  default long getCompletedNanos() {
+    return 0;
+  }
 }

@@ -105,6 +105,11 @@ final class AdmittedTask implements JobControl {
     session.recordWork(costNanos);
   }
 
+  @Override
+  public long getCompletedNanos() {
+    return progress.completedNanos();
+  }
+
   WorkProgress getProgress() {
     return progress;
   }

@@ -241,6 +241,7 @@ final class HolderCall {
             : List.of(attempt.nodeName, candidate);
     return attempt.isSilent()
         || (round.timing().isLate()
+            && !attempt.isProgressing()
             && route.context().queries().rankNodes(tieOrder, query).getFirst().equals(candidate));
   }
 }

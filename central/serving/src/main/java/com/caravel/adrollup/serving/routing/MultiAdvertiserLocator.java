@@ -44,7 +44,10 @@ final class MultiAdvertiserLocator {
   /** A slot's holders, best first, and the digests of its tables on the days that were found. */
   record SlotTables(TableLayer.Holding holding, DigestMap digestsByDay) {}
 
-  /** {@code sealDigestsByDay} has the days that were found, ascending, and the sums of their shards' seals. */
+  /**
+   * {@code sealDigestsByDay} has the days that were found, ascending, and the sums of their shards'
+   * seals.
+   */
   record Tables(Map<Long, RowDigest> sealDigestsByDay, List<SlotTables> slots) {}
 
   private record Copy(String nodeName, TableSlot slot) {}

@@ -34,6 +34,7 @@ final class ScanAttempt {
   private final NodeEnvironment environment;
   private final ScanId scanId;
   private int tickCount;
+  private boolean isProgressing;
 
   /** The ticks since the oldest probe that has not shown the scan, or -1. */
   private int unconfirmedTickCount = -1;
@@ -71,19 +72,36 @@ final class ScanAttempt {
                   .formatted(nodeName, unconfirmedTickCount * TICK_MS)));
     } else if (tickCount++ % TICKS_PER_PROBE == 0) {
       unconfirmedTickCount = Math.max(0, unconfirmedTickCount);
-      var _ =
-          environment
-              .rpc()
-              .call(
-                  nodeName,
-                  Lane.CONTROL,
-                  TableProtocol.PROBE,
-                  Message.of(scanId),
-                  TableProtocol.LEASE_MS)
-              .thenAccept(
-                  state ->
-                      unconfirmedTickCount = state.body().running() ? -1 : unconfirmedTickCount);
+      sendProbe();
     }
+  }
+
+  /**
+   * Returns whether the scan has worked at half the speed of one thread or more, until its last
+   * answered probe. It is then late because of its size, and no other node would end it sooner.
+   */
+  boolean isProgressing() {
+    return isProgressing;
+  }
+
+  private void sendProbe() {
+    long ageMs = tickCount * TICK_MS;
+    var _ =
+        environment
+            .rpc()
+            .call(
+                nodeName,
+                Lane.CONTROL,
+                TableProtocol.PROBE,
+                Message.of(scanId),
+                TableProtocol.LEASE_MS)
+            .thenAccept(
+                state -> {
+                  if (state.body().running()) {
+                    unconfirmedTickCount = -1;
+                    isProgressing = 2 * state.body().workMs() >= ageMs;
+                  }
+                });
   }
 
   boolean isSilent() {

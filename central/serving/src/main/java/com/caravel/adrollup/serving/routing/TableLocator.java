@@ -204,7 +204,7 @@ final class TableLocator {
     }
     List<TableSpan> spans = new ArrayList<>();
     Set<Dimension> dimensions = query.getRequiredDimensions();
-    SortedSet<Long> days = new TreeSet<>(searches.getFirst().days());
+    Set<Long> days = new TreeSet<>(searches.getFirst().days());
     entries.forEach(entry -> entry.streamUnusableDays(dimensions).forEach(days::remove));
     for (Long day : days) {
       List<TableSpan> common =

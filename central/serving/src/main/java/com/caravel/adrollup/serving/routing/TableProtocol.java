@@ -72,7 +72,8 @@ final class TableProtocol {
 
   record ScanId(long value) {}
 
-  record ScanState(boolean running) {}
+  /** {@code workMs} is the estimated thread time of the rows that the scan has read. */
+  record ScanState(boolean running, long workMs) {}
 
   /** Lists the days for which the holder has no tables with the requested digest. */
   record ScanResponse(List<Long> unconfirmedDays) {}

@@ -2,7 +2,9 @@ package com.caravel.adrollup.serving.routing;
 
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.engine.schedule.JobControl;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
+import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.settings.RetentionSettings;
@@ -57,6 +59,7 @@ final class TableServer {
     final ScanId id;
     final Cancellation cancellation = new Cancellation();
     Timer leaseTimer = () -> {};
+    JobControl control = Priority.NORMAL;
 
     RunningScan(ScanId id) {
       this.id = id;
@@ -95,7 +98,12 @@ final class TableServer {
           environment.checkDiskNotStalled();
           Optional<RunningScan> scan = Optional.ofNullable(scansById.get(request.body()));
           scan.ifPresent(this::renewLease);
-          return CompletableFuture.completedFuture(Message.of(new ScanState(scan.isPresent())));
+          return CompletableFuture.completedFuture(
+              Message.of(
+                  new ScanState(
+                      scan.isPresent(),
+                      scan.map(running -> running.control.getCompletedNanos() / 1_000_000)
+                          .orElse(0L))));
         });
     rpc.register(
         TableProtocol.CANCEL,
@@ -244,6 +252,7 @@ final class TableServer {
                 queries.runAdmittedWork(
                     query,
                     control -> {
+                      running.control = control;
                       ScanExecution execution =
                           new ScanExecution(
                               queries.getEngine(),
