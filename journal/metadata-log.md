@@ -52,3 +52,39 @@ The cost: if the suspended voter returns after a second has failed, there is no 
 - A flag "has caught up" for each process. A voter could catch up with the voters of entry i while entry i+1, unknown to them as committed, had changed the voters. The set of merged peers is now checked against each instance.
 - A migration by one node's listing. It would have made topology changes wait for all nodes but one, so two dead nodes could never be replaced. Each node now imports its own files, and only reads wait.
 - Merging a late node's ledger entries like other revisions. An unconfirmed entry could then replace a confirmed one with the same number.
+
+## Measured
+
+Local clusters on four cores of a machine with a load average of about 130, with C1 only; one run each, so only large differences mean anything.
+
+| Case | 0.3.0 | The log |
+|---|---|---|
+| 12 central nodes, 2 killed in different shards: catalog upload, open void, statement | 503 until the client gave up | 0.15 s, 0.12 s, 0.86 s |
+| 4 of them killed, one in each shard and one a voter | The same | 0.22 s, 0.14 s, 0.82 s |
+| Upload of one entry, median of 21, 3 central nodes | 0.065 s | 0.070 and 0.088 s |
+| The same with 12 central nodes | 0.095 s | 0.16 s |
+| Upload of 5,000 entries | 30 s | 0.49 s |
+| Upload of 100,000 entries | Not run | 7.3 s |
+| Upload of one entry beside those 100,000, median of 7 | Not run | 0.44 s |
+
+A small write costs more than before: four rounds among the voters precede its distribution. The change feed's record of a read takes that path too.
+
+`ZonesIT`, with zones 40 ms apart, timed a catalog upload, two changes of a void and then a statement from the fault: 5.8 s with two nodes killed, 10.3 s with a zone cut off, 5.9 s with a zone destroyed, and 7.2 s without a fault.
+
+### Can the tests fail?
+
+| Removed | Detected by |
+|---|---|
+| The merge before a vote counts; a write's condition; the topology's fence; the recovery of an accepted entry; the wait for the voters to move | `LogModelTest`, within 4 seeds |
+| The second accept; a read's decision of a pending entry | Not by 12 seeds of `LogModelTest`, so each has a scripted case in `MetadataLogTest` |
+| The deletion's check of unbilled amounts | `bin/simulate --billing`, seed 1 |
+
+## Report definitions stay outside
+
+The plan was to move them too. They are immutable until cancelled, so they need no order, and their quorum is already two replicas of one shard, which are in two zones. Moving them would cost more than it deletes:
+
+- Each shard may hold 100,000, and one can list 10,000 advertisers. In the log, any `report` token could put gigabytes on every node, and into every voter's catch-up. A smaller limit would break the documented one.
+- Every node rebuilds the index of a kind when it changes. The 0.44 s above, for 100,000 documents, would recur with each submission.
+- A lookup would still ask the shard's nodes, which have the runs.
+
+They now share the log's `QuorumCall`.

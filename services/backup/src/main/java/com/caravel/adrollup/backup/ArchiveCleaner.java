@@ -18,6 +18,7 @@ import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.Threads;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -66,7 +67,11 @@ public final class ArchiveCleaner implements AutoCloseable {
     this.backups = backups;
     this.environment = environment;
     this.replica = replica;
-    thread = Thread.ofPlatform().daemon().name("archive-cleaner").unstarted(this::runSchedule);
+    thread =
+        environment
+            .threads()
+            .createFactory("archive-cleaner", Threads.Kind.COMPUTING)
+            .newThread(this::runSchedule);
   }
 
   public void start() {
@@ -165,7 +170,9 @@ public final class ArchiveCleaner implements AutoCloseable {
       while (!closed) {
         long intervalMs =
             environment.settings().getMillis(ArchiveSettings.DELETION_DELAY) / SWEEPS_PER_DELAY;
-        Thread.sleep(Math.clamp(intervalMs, MIN_POLL_INTERVAL_MS, MAX_POLL_INTERVAL_MS));
+        environment
+            .threads()
+            .sleep(Math.clamp(intervalMs, MIN_POLL_INTERVAL_MS, MAX_POLL_INTERVAL_MS));
         recordLocations();
         if (environment.clock().getMonotonicMs() - lastSweepMs >= intervalMs) {
           ClusterStorage storage = new ClusterStorage(environment.topology());

@@ -7,11 +7,12 @@ import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.StateFile;
+import com.caravel.adrollup.transport.Threads;
+import com.caravel.adrollup.transport.Wakeup;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class DocumentRecovery implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DocumentRecovery.class);
   private static final long RETRY_DELAY_MS = 2_000;
+  private static final long IDLE_TIMEOUT_MS = Duration.ofHours(1).toMillis();
 
   /** The lineage in which this disk has last completed an import. */
   private static final StateFile<Integer> FILE =
@@ -38,7 +40,7 @@ public final class DocumentRecovery implements AutoCloseable {
       new DocumentId("rollback-marker", "v1", 1, DocumentId.computeDigest(new byte[0]));
 
   private final NodeEnvironment environment;
-  private final Semaphore wakeups = new Semaphore(0);
+  private final Wakeup wakeup;
   private volatile int importedLineage;
   private volatile @Nullable String error;
   private volatile boolean hasRollbackMarker;
@@ -46,6 +48,7 @@ public final class DocumentRecovery implements AutoCloseable {
 
   public DocumentRecovery(NodeEnvironment environment) throws IOException {
     this.environment = environment;
+    wakeup = new Wakeup(environment.threads());
     try {
       importedLineage = Objects.requireNonNullElse(FILE.read(environment.disk()), 0);
     } catch (CorruptFileException e) {
@@ -55,8 +58,12 @@ public final class DocumentRecovery implements AutoCloseable {
 
   public void start(DocumentStore documents) {
     hasRollbackMarker = !documents.needsRevision(ROLLBACK_MARKER);
-    environment.topologyStore().addListener(_ -> wakeups.release());
-    Thread.ofPlatform().daemon().name("document-import").start(() -> runImports(documents));
+    environment.topologyStore().addListener(_ -> wakeup.sendSignal());
+    environment
+        .threads()
+        .createFactory("document-import", Threads.Kind.COMPUTING)
+        .newThread(() -> runImports(documents))
+        .start();
   }
 
   /** Returns why this node's documents may lack a confirmed change, if they may. */
@@ -83,7 +90,7 @@ public final class DocumentRecovery implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    wakeups.release();
+    wakeup.sendSignal();
   }
 
   private boolean isPending(ClusterStorage storage) {
@@ -104,11 +111,11 @@ public final class DocumentRecovery implements AutoCloseable {
             recordImport(storage.getLineage());
           }
           error = null;
-          wakeups.acquire();
+          wakeup.awaitSignal(IDLE_TIMEOUT_MS);
         } catch (IOException | RuntimeException e) {
           error = e.toString();
           LOGGER.warn("The import of documents failed, and will be repeated: {}", error);
-          var _ = wakeups.tryAcquire(RETRY_DELAY_MS, TimeUnit.MILLISECONDS);
+          wakeup.awaitSignal(RETRY_DELAY_MS);
         }
       }
     } catch (InterruptedException e) {

@@ -13,6 +13,7 @@ import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.Threads;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,7 +52,11 @@ public final class StaleReferenceMonitor implements AutoCloseable {
   public StaleReferenceMonitor(NodeEnvironment environment, Replica replica) {
     this.environment = environment;
     this.replica = replica;
-    thread = Thread.ofPlatform().daemon().name("archive-references").unstarted(this::runSchedule);
+    thread =
+        environment
+            .threads()
+            .createFactory("archive-references", Threads.Kind.COMPUTING)
+            .newThread(this::runSchedule);
   }
 
   public void start() {
@@ -80,7 +85,7 @@ public final class StaleReferenceMonitor implements AutoCloseable {
   private void runSchedule() {
     try {
       while (!closed && replica.getStatus().store() == null) {
-        Thread.sleep(POLL_INTERVAL_MS);
+        environment.threads().sleep(POLL_INTERVAL_MS);
       }
       while (!closed) {
         try {
@@ -88,7 +93,7 @@ public final class StaleReferenceMonitor implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
           LOGGER.debug("The check of archive references failed, and will be repeated", e);
         }
-        Thread.sleep(LISTING_INTERVAL_MS);
+        environment.threads().sleep(LISTING_INTERVAL_MS);
       }
     } catch (InterruptedException e) {
       LOGGER.debug("Stopped the check of archive references", e);

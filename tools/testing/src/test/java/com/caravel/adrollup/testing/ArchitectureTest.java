@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.caravel.adrollup.transport.MemoryBudget;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +65,23 @@ class ArchitectureTest {
         .doNotHaveSimpleName("StoreLimits")
         .should()
         .callMethod(Runtime.class, "maxMemory")
+        .check(CLASSES);
+  }
+
+  /** The simulation schedules only the threads and waits of a node's {@code Threads}. */
+  @Test
+  void billingStartsNoThreadAndNeverSleepsByItself() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(ROOT + "metadata..", ROOT + "reconcile..", ROOT + "billing..")
+        .should()
+        .callMethod(Thread.class, "sleep", long.class)
+        .orShould()
+        .callMethod(Thread.class, "ofVirtual")
+        .orShould()
+        .callMethod(Thread.class, "ofPlatform")
+        .orShould()
+        .callMethod(Executors.class, "newVirtualThreadPerTaskExecutor")
         .check(CLASSES);
   }
 
