@@ -208,15 +208,20 @@ public final class Exchange {
         } catch (ExecutionException e) {
           return Futures.await(future);
         } catch (TimeoutException e) {
-          if (stream.isDisconnected()) {
-            throw ClientException.disconnected();
-          }
+          checkConnected();
         }
       }
     } finally {
       if (!future.isDone()) {
         future.cancel(false);
       }
+    }
+  }
+
+  /** Throws if the client has closed the connection. */
+  public void checkConnected() throws IOException {
+    if (stream.isDisconnected()) {
+      throw ClientException.disconnected();
     }
   }
 

@@ -42,9 +42,14 @@ final class SqlRoute {
       return exchange.getPrincipal();
     }
 
-    /** A disconnection shows in the next read or write, which query_timeout bounds. */
     @Override
-    public void checkCancelled() {}
+    public void checkCancelled() {
+      try {
+        exchange.checkConnected();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
 
     @Override
     public <T> T awaitResult(CompletableFuture<T> future) {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.sql;
 
+import java.util.concurrent.Semaphore;
 import com.caravel.adrollup.export.raw.RawEventService;
 import com.caravel.adrollup.export.raw.RawRequest;
 import com.caravel.adrollup.model.Json;
@@ -44,6 +45,9 @@ final class StatementSource implements EventSource {
   /** Each serving table that turns out to be outdated restarts the statement. */
   private static final int MAX_SERVING_RESTART_COUNT = 3;
 
+  /** Operators are not admitted like reports, so they share a quarter of the cores. */
+  private static final Semaphore CORE_PERMITS = new Semaphore(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4), true);
+
   private final QueryService queries;
   private final RawEventService rawEvents;
   private final ReportRequests requests;
@@ -60,6 +64,7 @@ final class StatementSource implements EventSource {
   private int exportCount;
   private boolean needsAllAdvertisers;
   private boolean needsBackground;
+ private boolean holdsCore;
   private long reservedBytes;
 
   /**
@@ -111,7 +116,8 @@ final class StatementSource implements EventSource {
 
   @Override
   public Report fetchReport(ReportQuery query, boolean isOnlyRead) {
-    if (isOnlyRead) {
+    releaseCore();
+ if (isOnlyRead) {
       Report report = client.awaitResult(responseMemory.executeReport(queries, principal, query));
       onlyReportBytes = report.heapBytes();
       reservation.addReport(query.advertiser(), onlyReportBytes);
@@ -182,6 +188,21 @@ final class StatementSource implements EventSource {
   }
 
   @Override
+  public void acquireCore() {
+    releaseCore();
+    CORE_PERMITS.acquireUninterruptibly();
+    holdsCore = true;
+  }
+
+  @Override
+  public void releaseCore() {
+    if (holdsCore) {
+      holdsCore = false;
+      CORE_PERMITS.release();
+    }
+  }
+
+  @Override
   public void releaseSnapshot() {
     if (snapshot != null) {
       snapshot.close();
@@ -191,8 +212,9 @@ final class StatementSource implements EventSource {
 
   @Override
   public void close() {
-    releaseSnapshot();
-    reservation.close();
+    releaseCore();
+ releaseSnapshot();
+ reservation.close();
   }
 
   private RequestValue completeRequest(ObjectNode request) {
@@ -231,8 +253,9 @@ final class StatementSource implements EventSource {
 
   private <T> T runRead(
       StatementSnapshot current, Function<QueryAttempt, CompletableFuture<T>> read) {
-    try {
-      return current.runRead(read);
+    releaseCore();
+ try {
+ return current.runRead(read);
     } catch (SnapshotLostException e) {
       if (++restartCount > MAX_RESTART_COUNT) {
         throw ServiceException.unavailable(

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.server.sql;
 
+import java.net.http.HttpRequest;
+import java.io.IOException;
+import com.caravel.adrollup.model.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -94,7 +97,7 @@ class SqlConnectionTest {
           .hasMessageContaining("user request");
       SqlCluster.fetchLines(connection, "SET statement_timeout = '100ms'");
       assertThatThrownBy(
-              () -> SqlCluster.fetchLines(connection, "SELECT repeat('a', 99) ~ '(.*a){20}b'"))
+              () -> SqlCluster.fetchLines(connection, "SELECT repeat('a', 900000) LIKE '%' || repeat('a', 400000) || 'b'"))
           .hasMessageContaining("statement timeout");
       SqlCluster.fetchLines(connection, "RESET ALL");
       connection.setNetworkTimeout(Runnable::run, 200);
@@ -103,6 +106,16 @@ class SqlConnectionTest {
 
     TestCluster.waitUntil(() -> fetchMetrics().contains("adrollup_sql_connections 0"));
     assertThat(fetchMetrics()).contains("code=\"query_canceled\",route=\"SQL statement\"");
+  }
+
+  @Test
+  void httpStatementStopsWhenItsClientLeaves() throws Exception {
+    byte[] body = Json.toBytes(Map.of("sql", (ENDLESS_QUERY + ";").repeat(3)));
+    HttpRequest.Builder request = cluster.nodes.createRequest("central-1", "/v1/sql", cluster.createEuroToken()).timeout(Duration.ofSeconds(1)).POST(HttpRequest.BodyPublishers.ofByteArray(body));
+
+    assertThatThrownBy(() -> cluster.nodes.sendRequest(request)).isInstanceOf(IOException.class);
+
+    TestCluster.waitUntil(() -> fetchMetrics().contains("code=\"client_disconnected\",route=\"POST /v1/sql\""));
   }
 
   @Test

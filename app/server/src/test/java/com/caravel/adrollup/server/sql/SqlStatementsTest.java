@@ -115,7 +115,7 @@ class SqlStatementsTest {
       0A000 | SELECT '{}'::jsonb
       0A000 | SELECT 'a' -> 'b'
       0A000 | SELECT 'a' COLLATE "de_DE"
-      0A000 | SELECT 'a' ~ '[[:alpha:]]'
+      0A000 | SELECT 'a' ~ '(?=a)'
       0A000 | SELECT * FROM events TABLESAMPLE SYSTEM (1)
       0A000 | SELECT * FROM events FOR UPDATE
       0A000 | SELECT 1 INTO other
@@ -123,6 +123,11 @@ class SqlStatementsTest {
       0A000 | BEGIN ISOLATION LEVEL REPEATABLE READ
       0A000 | SET DateStyle = 'German'
       0A000 | COPY events TO STDOUT
+      0A000 | SELECT 'a' ~ '((a{200}){200}){200}'
+      0A000 | SELECT 1 = 1 IS TRUE
+      0A000 | SELECT 1 ORDER BY 1 FETCH FIRST 1 ROW WITH TIES
+      0A000 | SELECT sum(1) OVER (w ROWS 1 PRECEDING) WINDOW w AS ()
+      0A000 | SELECT 0.1::real + 0.1::real
       25006 | DELETE FROM events
       42601 | SELECT TOP 1 country FROM events
       42601 | SELECT 1 MINUS SELECT 1

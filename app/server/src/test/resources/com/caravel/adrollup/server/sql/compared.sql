@@ -10,6 +10,7 @@ SELECT 'a' LIKE ANY (ARRAY['b', '_']), 'a' NOT LIKE ALL (ARRAY['b', 'c']), 'a%' 
 SELECT 1 / 3.0, 10000 / 3.0, 0.0001 / 3, 1e20 / 7, 0 / 5.0, 2.5::int, 2.5::float8::int, round(2.5), round(2.5::float8), round(1234.5, -2), trunc(-1.99, 1), floor(-1.5), ceil(1.2), floor(7), 5.5 % 2, div(7, 2)
 SELECT 0.1::float8 + 0.2, 1e15::float8, 1e-5::float8, 123456789.125::float8::numeric, 1.005::numeric(10, 2), abs(-3), sign(-2.5), power(2, 10), 10.0 ^ 6, sqrt(2.0), sqrt(16), greatest(1, NULL, 2.5), least('b', 'a')
 SELECT -12345678.9012345, 0.00001234, 100000000::numeric, 0.0, 1::smallint, pg_typeof(1::smallint + 1)::text, pg_typeof(1 + 1.0)::text, pg_typeof(1.0 + 1::float8)::text, nullif(1, 2::bigint)
+SELECT 0.1::real::numeric, 12345678::real::numeric, 1::real / 3, sum(clicks)::real / count(*) FROM events
 SELECT 1 / 0
 SELECT 1.0 / 0
 SELECT 2147483647 + 1
@@ -22,6 +23,7 @@ SELECT upper('zürich'), length('😀a'), substr('hello', 0, 3), substring('hell
 SELECT trim('  a '), trim(BOTH 'x' FROM 'xax'), trim(LEADING FROM ' a '), rtrim('axx', 'x'), replace('aXb', 'X', '--'), lpad('7', 3, '0'), rpad('abc', 2), split_part('a.b.c', '.', -1), reverse('ab'), repeat('ab', 2), 'abc'::varchar(2)
 SELECT concat('a', NULL, 1, true), concat_ws('-', 1, NULL, 2), 'a' || NULL, 'a' || true, format('%I.%I %L %s%%', 'a b', 'c', 'it''s', 1), quote_ident('order'), regexp_replace('aXbX', '(x)', '<\1>', 'gi'), starts_with('ab', 'a')
 SELECT ARRAY[1, NULL], ARRAY['a b', '', 'null', 'q"'], '{1, 2}'::int[], (ARRAY[5, 6])[2], ARRAY(SELECT 1 WHERE false), array_to_string(string_to_array('a,b', ','), '+'), array_length(ARRAY[1], 1), 2 = ANY ('{1,2}'), ARRAY[1] || 2.5, ARRAY['a'] || '{b}', NULL::int[] || NULL::int[]
+SELECT substring('abc' FROM 'a|ab'), E'a\n' ~ 'a$', 'a1' ~ '^[[:alpha:]]\d{1,2}$', '' ~ (repeat('(|)', 60) || '$b'), repeat('a', 99) ~ '(.*a){20}b', regexp_replace('a$b', '\$', '$1')
 SELECT generate_series(1, 3), unnest(ARRAY['a', 'b'])
 SELECT * FROM unnest(ARRAY['a', 'b']) WITH ORDINALITY u (letter, n) CROSS JOIN generate_series(3, 1, -2)
 -- Times

@@ -41,6 +41,9 @@ final class AggregateTypes {
         arguments.isEmpty() || arguments.getFirst().type() == SqlType.UNKNOWN
             ? SqlType.TEXT
             : arguments.getFirst().type();
+    if (first == SqlType.FLOAT4 && name.equals("sum")) {
+      throw SqlException.unsupported("a sum in the precision of real", "Cast the argument to double precision.");
+    }
     SqlType number = first.isFloat() ? SqlType.FLOAT8 : first.isInteger() ? first : SqlType.NUMERIC;
     SqlType quotient = first.isFloat() ? SqlType.FLOAT8 : SqlType.NUMERIC;
     if (name.equals("grouping") && !arguments.isEmpty() && arguments.size() < Integer.SIZE) {

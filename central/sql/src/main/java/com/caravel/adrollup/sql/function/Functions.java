@@ -107,7 +107,7 @@ public final class Functions {
       SqlType target = parameterTypes.get(index);
       boolean isPreferred =
           target == SqlType.FLOAT8 || target == SqlType.TIMESTAMPTZ || target == SqlType.OID;
-      if (!source.convertsTo(target)) {
+      if (!source.convertsTo(target) || (target == SqlType.FLOAT4 && source != target)) {
         return Integer.MAX_VALUE;
       } else if (source == SqlType.UNKNOWN) {
         cost +=

@@ -6,18 +6,18 @@ import com.caravel.adrollup.sql.type.Values;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
 
-/** LIKE and regular expressions. Matching counts its steps, so that a timeout can stop it. */
+/** LIKE and regular expressions. Matching counts its steps, so that a timeout can stop it; a backtracking engine such as the JDK's can run for years without reading a character. */
 final class Patterns {
-  private static final int MAX_REGEX_CHARS = 10_000;
+  private static final int MAX_REGEX_SIZE = 20_000;
 
-  /** The constructs whose meaning differs between PostgreSQL and Java. */
-  private static final Pattern UNPORTABLE_REGEX =
-      Pattern.compile(
-          "\\[[:.=][a-z]+[:.=]\\]|&&|(?<!\\\\)\\\\[a-ce-mo-qu-vx-zB-CE-RT-VX-Z]|^\\*\\*\\*");
+  /** The constructs that RE2 lacks, or to which it gives another meaning than PostgreSQL. */
+  private static final Pattern UNPORTABLE_REGEX = Pattern.compile("\\[[.=]|\\[:[<>]:|\\(\\?[^:]|[*+?}]\\?|(?:^|[^\\\\])(?:\\\\\\\\)*\\\\[0-9a-ce-mo-qu-vx-zB-CE-RT-VX-Z]|^\\*\\*\\*");
+
+  private static final Pattern REPETITION = Pattern.compile("(\\))?\\{(?:\\d*,)?(\\d{1,9}),?\\}");
 
   private record RegexKey(String regex, boolean ignoresCase) {}
 
@@ -137,25 +137,24 @@ final class Patterns {
   }
 
   private static Pattern compileRegex(RegexKey key) {
-    if (key.regex().length() > MAX_REGEX_CHARS || UNPORTABLE_REGEX.matcher(key.regex()).find()) {
-      throw SqlException.unsupported(
-          "this regular expression",
-          "Use at most 10,000 characters, no [[:class:]], and only the escapes \\d, \\s and \\w.");
+    if (estimateProgramSize(key.regex()) > MAX_REGEX_SIZE || UNPORTABLE_REGEX.matcher(key.regex()).find()) {
+      throw SqlException.unsupported("this regular expression",
+          "Shorten it, and use no lookaround, back reference or non-greedy quantifier. The classes are \\d, \\s, \\w and [[:name:]].");
     }
-    // In Java, $ also matches before a final line break.
-    String regex =
-        key.regex().endsWith("$") && !key.regex().endsWith("\\$")
-            ? key.regex() + "\\z"
-            : key.regex();
     try {
-      return Pattern.compile(
-          regex,
-          Pattern.DOTALL
-              | Pattern.UNICODE_CHARACTER_CLASS
-              | (key.ignoresCase() ? Pattern.CASE_INSENSITIVE : 0));
+      return Pattern.compile(key.regex(), Pattern.DOTALL | Pattern.LONGEST_MATCH | (key.ignoresCase() ? Pattern.CASE_INSENSITIVE : 0));
     } catch (PatternSyntaxException e) {
-      throw SqlState.INVALID_REGULAR_EXPRESSION.createError(
-          "invalid regular expression: " + e.getDescription());
+      throw SqlState.INVALID_REGULAR_EXPRESSION.createError("invalid regular expression: " + e.getDescription());
     }
+  }
+
+  /** A counted repetition copies its operand. That of a group can be everything before it. */
+  private static double estimateProgramSize(String regex) {
+    double size = regex.length();
+    for (Matcher repetition = REPETITION.matcher(regex); size <= MAX_REGEX_SIZE && repetition.find(); ) {
+      int count = Math.max(1, Integer.parseInt(repetition.group(2)));
+      size = repetition.group(1) == null ? size + count : size * count;
+    }
+    return size;
   }
 }

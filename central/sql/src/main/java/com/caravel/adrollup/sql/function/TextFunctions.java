@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
-import java.util.regex.Matcher;
+import com.google.re2j.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 

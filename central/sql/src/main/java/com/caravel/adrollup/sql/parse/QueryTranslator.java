@@ -122,7 +122,7 @@ final class QueryTranslator {
     if (!isComplex) {
       return parseTree(query, true);
     }
-    throw query.getToken(errorOffset).createSyntaxError();
+    throw query.createParseError(errorOffset);
   }
 
   QuerySyntax translateQuery(Select select) {

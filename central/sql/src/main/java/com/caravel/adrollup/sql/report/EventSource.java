@@ -52,6 +52,13 @@ public interface EventSource extends AutoCloseable {
   /** Throws if the client has cancelled the statement or left. */
   void checkCancelled();
 
+  /**
+   * Waits for a turn on the cores that long computations may use. The turn ends with the next call, a read, or {@link #releaseCore}.
+   */
+  default void acquireCore() {}
+
+  default void releaseCore() {}
+
   /** Ends the reads. The memory stays reserved until {@link #close}. */
   void releaseSnapshot();
 

@@ -82,12 +82,12 @@ final class GroupTotals {
     Expression first = call.getArgument(0);
     Expression last = call.arguments().getLast();
     if (call.type().getCategory() != SqlType.Category.NUMBER
-        || first.type().getCategory() == SqlType.Category.DATETIME) {
+        || call.type() == SqlType.FLOAT4 || first.type().getCategory() == SqlType.Category.DATETIME) {
       return null;
     }
     if (call.hasName(Functions.CAST)
         && first.type().convertsTo(call.type())
-        && call.type() != SqlType.FLOAT4) {
+        ) {
       Total operand = compileTotal(first);
       return !call.type().isFloat()
           ? operand

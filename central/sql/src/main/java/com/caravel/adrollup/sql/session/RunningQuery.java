@@ -68,9 +68,10 @@ final class RunningQuery implements StatementResult, ExecutionContext {
               () -> Execution.start(query, parameters, this, source, requests::clear));
       return this;
     } finally {
-      if (execution == null) {
-        close();
-      }
+      source.releaseCore();
+ if (execution == null) {
+ close();
+ }
     }
   }
 
@@ -83,15 +84,15 @@ final class RunningQuery implements StatementResult, ExecutionContext {
   public Object @Nullable [] readRow() {
     waitStartNanos = 0;
     Execution running = execution;
-    Object[] row =
-        running == null
-            ? null
-            : SqlException.translateFailures(() -> Optional.ofNullable(running.readRow()))
-                .orElse(null);
-    if (row == null) {
-      close();
+    try {
+      Object[] row = running == null ? null : SqlException.translateFailures(() -> Optional.ofNullable(running.readRow())).orElse(null);
+      if (row == null) {
+        close();
+      }
+      return row;
+    } finally {
+      source.releaseCore();
     }
-    return row;
   }
 
   @Override
@@ -109,8 +110,10 @@ final class RunningQuery implements StatementResult, ExecutionContext {
   @SuppressWarnings("ThreadPriorityCheck") // A virtual thread that never blocks keeps its carrier.
   public void countStep() {
     if (++stepCount % STEPS_PER_CHECK == 0) {
-      Thread.yield();
-      checkProgress();
+      source.releaseCore();
+ Thread.yield();
+ checkProgress();
+ source.acquireCore();
     }
   }
 

@@ -14,7 +14,9 @@ import java.util.List;
 public final class Casts {
   private static final MathContext FLOAT_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
 
-  private Casts() {}
+  private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
+
+ private Casts() {}
 
   /** Returns whether {@code CAST} converts {@code source} to {@code target}. */
   public static boolean isCastable(SqlType source, SqlType target) {
@@ -40,7 +42,7 @@ public final class Casts {
               ? value.toString()
               : TextFormat.formatValue(value, source, context.getZone());
       case BOOLEAN -> value instanceof Long number ? Boolean.valueOf(number != 0) : value;
-      case NUMBER -> castNumber(value, target);
+      case NUMBER -> source == SqlType.FLOAT4 && target == SqlType.NUMERIC ? ((BigDecimal) castNumber(value, target)).round(REAL_DIGITS).stripTrailingZeros().add(BigDecimal.ZERO) : castNumber(value, target);
       case DATETIME -> castTime(value, target, context.getZone());
       case OBJECT ->
           target == SqlType.OID
