@@ -1,6 +1,5 @@
 package com.caravel.adrollup.server.sql;
 
-import java.util.concurrent.Semaphore;
 import com.caravel.adrollup.export.raw.RawEventService;
 import com.caravel.adrollup.export.raw.RawRequest;
 import com.caravel.adrollup.model.Json;
@@ -32,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,8 @@ final class StatementSource implements EventSource {
   private static final int MAX_SERVING_RESTART_COUNT = 3;
 
   /** Operators are not admitted like reports, so they share a quarter of the cores. */
-  private static final Semaphore CORE_PERMITS = new Semaphore(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4), true);
+  private static final Semaphore CORE_PERMITS =
+      new Semaphore(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4), true);
 
   private final QueryService queries;
   private final RawEventService rawEvents;
@@ -64,7 +65,7 @@ final class StatementSource implements EventSource {
   private int exportCount;
   private boolean needsAllAdvertisers;
   private boolean needsBackground;
- private boolean holdsCore;
+  private boolean holdsCore;
   private long reservedBytes;
 
   /**
@@ -117,7 +118,7 @@ final class StatementSource implements EventSource {
   @Override
   public Report fetchReport(ReportQuery query, boolean isOnlyRead) {
     releaseCore();
- if (isOnlyRead) {
+    if (isOnlyRead) {
       Report report = client.awaitResult(responseMemory.executeReport(queries, principal, query));
       onlyReportBytes = report.heapBytes();
       reservation.addReport(query.advertiser(), onlyReportBytes);
@@ -213,8 +214,8 @@ final class StatementSource implements EventSource {
   @Override
   public void close() {
     releaseCore();
- releaseSnapshot();
- reservation.close();
+    releaseSnapshot();
+    reservation.close();
   }
 
   private RequestValue completeRequest(ObjectNode request) {
@@ -254,8 +255,8 @@ final class StatementSource implements EventSource {
   private <T> T runRead(
       StatementSnapshot current, Function<QueryAttempt, CompletableFuture<T>> read) {
     releaseCore();
- try {
- return current.runRead(read);
+    try {
+      return current.runRead(read);
     } catch (SnapshotLostException e) {
       if (++restartCount > MAX_RESTART_COUNT) {
         throw ServiceException.unavailable(

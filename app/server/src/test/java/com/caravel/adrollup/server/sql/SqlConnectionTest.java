@@ -1,11 +1,9 @@
 package com.caravel.adrollup.server.sql;
 
-import java.net.http.HttpRequest;
-import java.io.IOException;
-import com.caravel.adrollup.model.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.CommonSettings;
@@ -17,7 +15,9 @@ import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.nimbusds.jwt.SignedJWT;
+import java.io.IOException;
 import java.net.Socket;
+import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -97,7 +97,10 @@ class SqlConnectionTest {
           .hasMessageContaining("user request");
       SqlCluster.fetchLines(connection, "SET statement_timeout = '100ms'");
       assertThatThrownBy(
-              () -> SqlCluster.fetchLines(connection, "SELECT repeat('a', 900000) LIKE '%' || repeat('a', 400000) || 'b'"))
+              () ->
+                  SqlCluster.fetchLines(
+                      connection,
+                      "SELECT repeat('a', 900000) LIKE '%' || repeat('a', 400000) || 'b'"))
           .hasMessageContaining("statement timeout");
       SqlCluster.fetchLines(connection, "RESET ALL");
       connection.setNetworkTimeout(Runnable::run, 200);
@@ -111,11 +114,17 @@ class SqlConnectionTest {
   @Test
   void httpStatementStopsWhenItsClientLeaves() throws Exception {
     byte[] body = Json.toBytes(Map.of("sql", (ENDLESS_QUERY + ";").repeat(3)));
-    HttpRequest.Builder request = cluster.nodes.createRequest("central-1", "/v1/sql", cluster.createEuroToken()).timeout(Duration.ofSeconds(1)).POST(HttpRequest.BodyPublishers.ofByteArray(body));
+    HttpRequest.Builder request =
+        cluster
+            .nodes
+            .createRequest("central-1", "/v1/sql", cluster.createEuroToken())
+            .timeout(Duration.ofSeconds(1))
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body));
 
     assertThatThrownBy(() -> cluster.nodes.sendRequest(request)).isInstanceOf(IOException.class);
 
-    TestCluster.waitUntil(() -> fetchMetrics().contains("code=\"client_disconnected\",route=\"POST /v1/sql\""));
+    TestCluster.waitUntil(
+        () -> fetchMetrics().contains("code=\"client_disconnected\",route=\"POST /v1/sql\""));
   }
 
   @Test

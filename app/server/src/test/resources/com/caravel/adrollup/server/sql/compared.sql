@@ -24,7 +24,7 @@ SELECT trim('  a '), trim(BOTH 'x' FROM 'xax'), trim(LEADING FROM ' a '), rtrim(
 SELECT concat('a', NULL, 1, true), concat_ws('-', 1, NULL, 2), 'a' || NULL, 'a' || true, format('%I.%I %L %s%%', 'a b', 'c', 'it''s', 1), quote_ident('order'), regexp_replace('aXbX', '(x)', '<\1>', 'gi'), starts_with('ab', 'a')
 SELECT ARRAY[1, NULL], ARRAY['a b', '', 'null', 'q"'], '{1, 2}'::int[], (ARRAY[5, 6])[2], ARRAY(SELECT 1 WHERE false), array_to_string(string_to_array('a,b', ','), '+'), array_length(ARRAY[1], 1), 2 = ANY ('{1,2}'), ARRAY[1] || 2.5, ARRAY['a'] || '{b}', NULL::int[] || NULL::int[]
 SELECT substring('abc' FROM 'a|ab'), E'a\n' ~ 'a$', 'a1' ~ '^[[:alpha:]]\d{1,2}$', '' ~ (repeat('(|)', 60) || '$b'), repeat('a', 99) ~ '(.*a){20}b', regexp_replace('a$b', '\$', '$1')
-SELECT generate_series(1, 3), unnest(ARRAY['a', 'b'])
+SELECT generate_series(1, 2), unnest(ARRAY['a', 'b', 'c']), generate_series(5, 8), generate_series(0, -1)
 SELECT * FROM unnest(ARRAY['a', 'b']) WITH ORDINALITY u (letter, n) CROSS JOIN generate_series(3, 1, -2)
 -- Times
 SELECT timestamptz '2026-03-08 02:30', timestamptz '2026-11-01 01:30', '2026-01-01T10:00:00.123456+05:30'::timestamptz, '2026-01-01 10:00 Europe/Berlin'::timestamptz, timestamp '2026-01-01 10:00+05', date '20260131'

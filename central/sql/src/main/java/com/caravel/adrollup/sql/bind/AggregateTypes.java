@@ -42,7 +42,8 @@ final class AggregateTypes {
             ? SqlType.TEXT
             : arguments.getFirst().type();
     if (first == SqlType.FLOAT4 && name.equals("sum")) {
-      throw SqlException.unsupported("a sum in the precision of real", "Cast the argument to double precision.");
+      throw SqlException.unsupported(
+          "a sum in the precision of real", "Cast the argument to double precision.");
     }
     SqlType number = first.isFloat() ? SqlType.FLOAT8 : first.isInteger() ? first : SqlType.NUMERIC;
     SqlType quotient = first.isFloat() ? SqlType.FLOAT8 : SqlType.NUMERIC;

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.sql.bind;
 
-import com.caravel.adrollup.sql.error.SqlException;
 import com.caravel.adrollup.sql.error.SqlState;
 import com.caravel.adrollup.sql.parse.QuerySyntax;
 import com.caravel.adrollup.sql.parse.Syntax;
@@ -281,35 +280,30 @@ final class SelectBinder {
                       column.id());
               plan.listExpressions().forEach(this::checkGrouped);
             });
-    Plan.FunctionScan first = null;
+    Plan sets = null;
+    List<Expression> positions = new ArrayList<>();
     for (Map.Entry<Expression.Call, Expression.Column> entry : binder.getSetCalls().entrySet()) {
-      Plan.FunctionScan scan =
+      Expression.Column position = typing.createColumn(SqlType.INT8);
+      Plan scan =
           new Plan.FunctionScan(
               Expression.Call.of(entry.getKey().function(), regroupAll(entry.getKey().arguments())),
               entry.getValue().id(),
-              typing.createColumn(SqlType.INT8).id());
+              position.id());
+      typing.countNodes(positions.size());
       // Several calls advance together, until the longest has ended.
-      if (first == null) {
-        first = scan;
-        plan = new Plan.Join(QuerySyntax.JoinType.INNER, plan, scan, List.of());
-      } else if (plan instanceof Plan.Join join && binder.getSetCalls().size() == 2) {
-        Expression samePosition =
-            typing.createCall(
-                "=",
-                List.of(
-                    new Expression.Column(first.ordinalityId(), SqlType.INT8),
-                    new Expression.Column(scan.ordinalityId(), SqlType.INT8)));
-        plan =
-            new Plan.Join(
-                join.type(),
-                join.left(),
-                new Plan.Join(QuerySyntax.JoinType.FULL, first, scan, List.of(samePosition)),
-                List.of());
-      } else {
-        throw SqlException.unsupported(
-            "a select list with more than two set-returning functions", "Call them in FROM.");
-      }
+      sets =
+          sets == null
+              ? scan
+              : new Plan.Join(
+                  QuerySyntax.JoinType.FULL,
+                  sets,
+                  scan,
+                  List.of(
+                      typing.createCall(
+                          "=", List.of(typing.createCall("coalesce", positions), position))));
+      positions.add(position);
     }
+    plan = sets == null ? plan : new Plan.Join(QuerySyntax.JoinType.INNER, plan, sets, List.of());
   }
 
   private void regroupOutputs(List<Ordering> orderBy) {

@@ -155,9 +155,12 @@ final class NumberFunctions {
     add.accept("ln(T):T", (value, _) -> Math.log(value));
     add.accept("log(T):T log10(T):T", (value, _) -> Math.log10(value));
     functions.add("pi():float8", _ -> Math.PI);
-    functions.add("+(float4,float4):float4 -(float4,float4):float4 *(float4,float4):float4 /(float4,float4):float4", _ -> {
-      throw SqlException.unsupported("arithmetic in the precision of real", "Cast an operand to double precision.");
-    });
+    functions.add(
+        "+(float4,float4):float4 -(float4,float4):float4 *(float4,float4):float4 /(float4,float4):float4",
+        _ -> {
+          throw SqlException.unsupported(
+              "arithmetic in the precision of real", "Cast an operand to double precision.");
+        });
   }
 
   private static long checkDivisor(long divisor) {

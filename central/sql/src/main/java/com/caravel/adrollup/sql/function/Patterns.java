@@ -5,17 +5,22 @@ import com.caravel.adrollup.sql.error.SqlState;
 import com.caravel.adrollup.sql.type.Values;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.Objects;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import java.util.Objects;
 
-/** LIKE and regular expressions. Matching counts its steps, so that a timeout can stop it; a backtracking engine such as the JDK's can run for years without reading a character. */
+/**
+ * LIKE and regular expressions. Matching counts its steps, so that a timeout can stop it; a
+ * backtracking engine such as the JDK's can run for years without reading a character.
+ */
 final class Patterns {
   private static final int MAX_REGEX_SIZE = 20_000;
 
   /** The constructs that RE2 lacks, or to which it gives another meaning than PostgreSQL. */
-  private static final Pattern UNPORTABLE_REGEX = Pattern.compile("\\[[.=]|\\[:[<>]:|\\(\\?[^:]|[*+?}]\\?|(?:^|[^\\\\])(?:\\\\\\\\)*\\\\[0-9a-ce-mo-qu-vx-zB-CE-RT-VX-Z]|^\\*\\*\\*");
+  private static final Pattern UNPORTABLE_REGEX =
+      Pattern.compile(
+          "\\[[.=]|\\[:[<>]:|\\(\\?[^:]|[*+?}]\\?|(?:^|[^\\\\])(?:\\\\\\\\)*\\\\[0-9a-ce-mo-qu-vx-zB-CE-RT-VX-Z]|^\\*\\*\\*");
 
   private static final Pattern REPETITION = Pattern.compile("(\\))?\\{(?:\\d*,)?(\\d{1,9}),?\\}");
 
@@ -137,21 +142,29 @@ final class Patterns {
   }
 
   private static Pattern compileRegex(RegexKey key) {
-    if (estimateProgramSize(key.regex()) > MAX_REGEX_SIZE || UNPORTABLE_REGEX.matcher(key.regex()).find()) {
-      throw SqlException.unsupported("this regular expression",
+    if (estimateProgramSize(key.regex()) > MAX_REGEX_SIZE
+        || UNPORTABLE_REGEX.matcher(key.regex()).find()) {
+      throw SqlException.unsupported(
+          "this regular expression",
           "Shorten it, and use no lookaround, back reference or non-greedy quantifier. The classes are \\d, \\s, \\w and [[:name:]].");
     }
     try {
-      return Pattern.compile(key.regex(), Pattern.DOTALL | Pattern.LONGEST_MATCH | (key.ignoresCase() ? Pattern.CASE_INSENSITIVE : 0));
+      return Pattern.compile(
+          key.regex(),
+          Pattern.DOTALL
+              | Pattern.LONGEST_MATCH
+              | (key.ignoresCase() ? Pattern.CASE_INSENSITIVE : 0));
     } catch (PatternSyntaxException e) {
-      throw SqlState.INVALID_REGULAR_EXPRESSION.createError("invalid regular expression: " + e.getDescription());
+      throw SqlState.INVALID_REGULAR_EXPRESSION.createError(
+          "invalid regular expression: " + e.getDescription());
     }
   }
 
   /** A counted repetition copies its operand. That of a group can be everything before it. */
   private static double estimateProgramSize(String regex) {
     double size = regex.length();
-    for (Matcher repetition = REPETITION.matcher(regex); size <= MAX_REGEX_SIZE && repetition.find(); ) {
+    for (Matcher repetition = REPETITION.matcher(regex);
+        size <= MAX_REGEX_SIZE && repetition.find(); ) {
       int count = Math.max(1, Integer.parseInt(repetition.group(2)));
       size = repetition.group(1) == null ? size + count : size * count;
     }

@@ -2,12 +2,12 @@ package com.caravel.adrollup.sql.function;
 
 import com.caravel.adrollup.sql.error.SqlState;
 import com.caravel.adrollup.sql.type.Values;
+import com.google.re2j.Matcher;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
-import com.google.re2j.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 

@@ -83,7 +83,20 @@ final class CanonicalQuery {
           "to");
   private static final Set<String> UNSUPPORTED_KEYWORDS =
       Set.of("into", "similar", "tablesample", "symmetric", "overlaps", "variadic", "table");
-  private static final Set<String> UNSUPPORTED_PAIRS = Set.of("for update", "for share", "for no", "for key", "with ties", "by distinct", "by all", "is unknown", "exclude current", "exclude group", "exclude ties", "exclude no");
+  private static final Set<String> UNSUPPORTED_PAIRS =
+      Set.of(
+          "for update",
+          "for share",
+          "for no",
+          "for key",
+          "with ties",
+          "by distinct",
+          "by all",
+          "is unknown",
+          "exclude current",
+          "exclude group",
+          "exclude ties",
+          "exclude no");
   private static final Set<String> FUNCTIONS_WITHOUT_PARENTHESES =
       Set.of(
           "current_date",
@@ -138,17 +151,27 @@ final class CanonicalQuery {
     return text.toString();
   }
 
-  /** Returns the error for the token at an offset of the canonical text, which the parser refuses. */
+  /**
+   * Returns the error for the token at an offset of the canonical text, which the parser refuses.
+   */
   SqlException createParseError(int offset) {
     if (offset <= 0 || offset >= text.length()) {
       return Token.END.createSyntaxError();
     }
     Map.Entry<Integer, Token> refused = tokensByOffset.floorEntry(offset);
     Token before = tokensByOffset.floorEntry(Math.max(0, refused.getKey() - 1)).getValue();
-    boolean followsOperand = before.matches(")", "null", "true", "false") || (before.kind() != Token.Kind.SYMBOL && !KEYWORDS.contains(before.text()));
+    boolean followsOperand =
+        before.matches(")", "null", "true", "false")
+            || (before.kind() != Token.Kind.SYMBOL && !KEYWORDS.contains(before.text()));
     // PostgreSQL accepts an operator after any operand.
-    return followsOperand && refused.getValue().matches("is", "in", "=", "<>", "!=", "<", "<=", ">", ">=", "+", "-", "*", "/", "||")
-        ? SqlException.unsupported("the operator " + refused.getValue().text() + " in this position", "Put its operands and its result in parentheses.")
+    return followsOperand
+            && refused
+                .getValue()
+                .matches(
+                    "is", "in", "=", "<>", "!=", "<", "<=", ">", ">=", "+", "-", "*", "/", "||")
+        ? SqlException.unsupported(
+            "the operator " + refused.getValue().text() + " in this position",
+            "Put its operands and its result in parentheses.")
         : refused.getValue().createSyntaxError();
   }
 
@@ -219,10 +242,19 @@ final class CanonicalQuery {
     } else if (previous.matches(".")
         || (previous.matches("as") && !token.matches("materialized", "not"))) {
       appendName(word);
-    } else if (UNSUPPORTED_KEYWORDS.contains(word) || UNSUPPORTED_PAIRS.contains(word + " " + (reader.peekToken(0).kind() == Token.Kind.WORD ? reader.peekToken(0).text() : ""))) {
+    } else if (UNSUPPORTED_KEYWORDS.contains(word)
+        || UNSUPPORTED_PAIRS.contains(
+            word
+                + " "
+                + (reader.peekToken(0).kind() == Token.Kind.WORD
+                    ? reader.peekToken(0).text()
+                    : ""))) {
       throw SqlException.unsupported("the syntax at " + word.toUpperCase(Locale.ROOT));
-    } else if (word.equals("over") && reader.peekToken(0).matches("(") && !reader.peekToken(1).matches(")", "partition", "order", "rows", "range", "groups")) {
-      throw SqlException.unsupported("a window that extends a named one", "Write OVER name, or the whole window.");
+    } else if (word.equals("over")
+        && reader.peekToken(0).matches("(")
+        && !reader.peekToken(1).matches(")", "partition", "order", "rows", "range", "groups")) {
+      throw SqlException.unsupported(
+          "a window that extends a named one", "Write OVER name, or the whole window.");
     } else if (appendSpecialForm(word)) {
       return;
     } else if (isKeyword(word)) {

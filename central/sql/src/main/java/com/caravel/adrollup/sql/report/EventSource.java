@@ -53,7 +53,8 @@ public interface EventSource extends AutoCloseable {
   void checkCancelled();
 
   /**
-   * Waits for a turn on the cores that long computations may use. The turn ends with the next call, a read, or {@link #releaseCore}.
+   * Waits for a turn on the cores that long computations may use. The turn ends with the next call,
+   * a read, or {@link #releaseCore}.
    */
   default void acquireCore() {}
 

@@ -82,12 +82,11 @@ final class GroupTotals {
     Expression first = call.getArgument(0);
     Expression last = call.arguments().getLast();
     if (call.type().getCategory() != SqlType.Category.NUMBER
-        || call.type() == SqlType.FLOAT4 || first.type().getCategory() == SqlType.Category.DATETIME) {
+        || call.type() == SqlType.FLOAT4
+        || first.type().getCategory() == SqlType.Category.DATETIME) {
       return null;
     }
-    if (call.hasName(Functions.CAST)
-        && first.type().convertsTo(call.type())
-        ) {
+    if (call.hasName(Functions.CAST) && first.type().convertsTo(call.type())) {
       Total operand = compileTotal(first);
       return !call.type().isFloat()
           ? operand

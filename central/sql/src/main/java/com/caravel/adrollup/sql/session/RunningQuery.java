@@ -69,9 +69,9 @@ final class RunningQuery implements StatementResult, ExecutionContext {
       return this;
     } finally {
       source.releaseCore();
- if (execution == null) {
- close();
- }
+      if (execution == null) {
+        close();
+      }
     }
   }
 
@@ -85,7 +85,11 @@ final class RunningQuery implements StatementResult, ExecutionContext {
     waitStartNanos = 0;
     Execution running = execution;
     try {
-      Object[] row = running == null ? null : SqlException.translateFailures(() -> Optional.ofNullable(running.readRow())).orElse(null);
+      Object[] row =
+          running == null
+              ? null
+              : SqlException.translateFailures(() -> Optional.ofNullable(running.readRow()))
+                  .orElse(null);
       if (row == null) {
         close();
       }
@@ -111,9 +115,9 @@ final class RunningQuery implements StatementResult, ExecutionContext {
   public void countStep() {
     if (++stepCount % STEPS_PER_CHECK == 0) {
       source.releaseCore();
- Thread.yield();
- checkProgress();
- source.acquireCore();
+      Thread.yield();
+      checkProgress();
+      source.acquireCore();
     }
   }
 

@@ -87,7 +87,8 @@ public final class SessionSettings {
               new Definition("is_superuser", "off", ""),
               new Definition("max_identifier_length", "63", ""),
               new Definition("max_index_keys", "32", ""),
-              new Definition("lc_collate", "C", ""))
+              new Definition("lc_collate", "C", ""),
+              new Definition("default_table_access_method", "heap", ""))
           .collect(
               Collectors.toMap(
                   definition -> definition.name().toLowerCase(Locale.ROOT),

@@ -16,7 +16,7 @@ public final class Casts {
 
   private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
 
- private Casts() {}
+  private Casts() {}
 
   /** Returns whether {@code CAST} converts {@code source} to {@code target}. */
   public static boolean isCastable(SqlType source, SqlType target) {
@@ -42,7 +42,13 @@ public final class Casts {
               ? value.toString()
               : TextFormat.formatValue(value, source, context.getZone());
       case BOOLEAN -> value instanceof Long number ? Boolean.valueOf(number != 0) : value;
-      case NUMBER -> source == SqlType.FLOAT4 && target == SqlType.NUMERIC ? ((BigDecimal) castNumber(value, target)).round(REAL_DIGITS).stripTrailingZeros().add(BigDecimal.ZERO) : castNumber(value, target);
+      case NUMBER ->
+          source == SqlType.FLOAT4 && target == SqlType.NUMERIC
+              ? ((BigDecimal) castNumber(value, target))
+                  .round(REAL_DIGITS)
+                  .stripTrailingZeros()
+                  .add(BigDecimal.ZERO)
+              : castNumber(value, target);
       case DATETIME -> castTime(value, target, context.getZone());
       case OBJECT ->
           target == SqlType.OID
