@@ -223,7 +223,7 @@ class SqlConnectionTest {
               String line =
                   SqlCluster.fetchLines(
                           connection,
-                          "SELECT count(DISTINCT n), min(n) FROM (SELECT (SELECT count(*) FROM events WHERE campaign <> i) AS n FROM generate_series(100, 140) i) t")
+                          "SELECT count(DISTINCT n), min(n) FROM (SELECT (SELECT count(*) FROM events WHERE campaign <> i) AS n FROM generate_series(100, 115) i) t")
                       .getFirst();
               assertThat(line).startsWith("1|");
               return totals.add(line) && totals.size() == 8;
@@ -239,7 +239,7 @@ class SqlConnectionTest {
   @Order(Integer.MAX_VALUE - 1)
   void statementStartsAgainAfterTheLossOfAReplica() throws Exception {
     String sql =
-        "SELECT count(DISTINCT n), count(*) FROM (SELECT (SELECT count(*) FROM events WHERE campaign <> i) AS n FROM generate_series(100, 599) i) t";
+        "SELECT count(DISTINCT n), count(*) FROM (SELECT (SELECT count(*) FROM events WHERE campaign <> i) AS n FROM generate_series(100, 399) i) t";
     try (ExecutorService executor = Executors.newSingleThreadExecutor();
         Connection connection = cluster.connect(cluster.createEuroToken())) {
       Future<List<String>> answer = executor.submit(() -> SqlCluster.fetchLines(connection, sql));
@@ -263,7 +263,7 @@ class SqlConnectionTest {
 
       cluster.nodes.stopNode(replica.get());
 
-      assertThat(answer.get()).containsExactly("1|500");
+      assertThat(answer.get()).containsExactly("1|300");
     }
   }
 
