@@ -59,6 +59,9 @@ final class SealReader {
   private static final double SUMMARY_BYTES_PER_EVENT = 4;
   private static final double PARTITION_BYTES_PER_EVENT = 6;
 
+  /** An open day's rows are built several times, and each table is read only briefly. */
+  private static final int OPEN_DAY_BUDGET_DIVISOR = 2;
+
   /** Consumes the payload of a page, and returns when it is done. */
   private interface PageSink {
     CompletableFuture<?> addPage(ByteBuffer payload);
@@ -120,7 +123,7 @@ final class SealReader {
     List<Source> sources = selectSources(id.buildId(), List.of());
     TableFileBuilder builder =
         new TableFileBuilder(
-            environment.disk(), path, spec, createLimits(key.slot(), heapBytes), lane.getHelpers());
+            environment.disk(), path, spec, createLimits(heapBytes), lane.getHelpers());
     PageSink sink =
         payload ->
             lane.runTask(
@@ -207,15 +210,16 @@ final class SealReader {
         .toList();
   }
 
-  private static BuildLimits createLimits(TableSlot slot, long heapBytes) {
-    BuildLimits limits =
-        BuildLimits.DEFAULT.withMemory(
+  private BuildLimits createLimits(long heapBytes) {
+    double bytesPerEvent =
+        key.slot().advertiser() == TableSlot.ALL_ADVERTISERS
+            ? BuildLimits.DEFAULT.bytesPerEvent()
+            : key.slot().isSummary() ? SUMMARY_BYTES_PER_EVENT : PARTITION_BYTES_PER_EVENT;
+    return BuildLimits.DEFAULT
+        .withMemory(
             MemoryBudget.TABLE_BUILDS.getBytes(),
-            (int) Math.min(TupleList.MAX_BYTES, heapBytes / HEAP_BYTES_PER_DICTIONARY_BYTE));
-    return slot.advertiser() == TableSlot.ALL_ADVERTISERS
-        ? limits
-        : limits.withBytesPerEvent(
-            slot.isSummary() ? SUMMARY_BYTES_PER_EVENT : PARTITION_BYTES_PER_EVENT);
+            (int) Math.min(TupleList.MAX_BYTES, heapBytes / HEAP_BYTES_PER_DICTIONARY_BYTE))
+        .withBytesPerEvent(bytesPerEvent / (key.saved().isSealed() ? 1 : OPEN_DAY_BUDGET_DIVISOR));
   }
 
   /** Reads several shards at a time, and passes their pages to a sink one after another. */

@@ -30,6 +30,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Makes this node's tables match the {@link LayoutCatalog}, by running {@link TableJobs}. It learns
@@ -40,6 +41,9 @@ public final class TableMaintainer {
 
   /** The most tables for which one round asks the peers. */
   private static final int MAX_LISTED_COUNT = 2_048;
+
+  /** The rounds between two warnings about failed jobs. */
+  private static final int WARNING_ROUND_COUNT = 6;
 
   /**
    * Each open day's tables are read from the oldest range on. Large tables start first, so that
@@ -78,6 +82,7 @@ public final class TableMaintainer {
   private long catalogChangeCount = -1;
   private long storeChangeCount = -1;
   private long round;
+  private long nextWarningRound;
   private boolean isListing;
 
   /** {@code storeBytes} supplies the size of the shard's store, on any thread. */
@@ -338,10 +343,15 @@ public final class TableMaintainer {
       assignment.abandon();
       storeChangeCount = -1;
     } else {
-      LOGGER.info(
-          "The serving table of {} failed, and will be tried again: {}",
-          assignment.key,
-          Futures.unwrap(failure).toString());
+      // One failure is common while a replica seals a day or restarts.
+      boolean warns = assignment.getFailureCount() > 0 && round >= nextWarningRound;
+      nextWarningRound = warns ? round + WARNING_ROUND_COUNT : nextWarningRound;
+      LOGGER
+          .atLevel(warns ? Level.WARN : Level.INFO)
+          .log(
+              "The serving table of {} failed, and will be tried again: {}",
+              assignment.key,
+              Futures.unwrap(failure).toString());
       assignment.recordFailure(round);
     }
   }

@@ -17,7 +17,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class TablePreparer {
   private static final Logger LOGGER = LoggerFactory.getLogger(TablePreparer.class);
-  private static final int BATCH_SIZE = 16;
+  private static final int BATCH_SIZE = 32;
+
+  /** Each batch with a new value sorts a whole dictionary again, so tables wait for others. */
+  private static final long BATCH_DELAY_MS = 3_000;
 
   /** A smaller table has no large dictionary. */
   private static final long MIN_TABLE_BYTES = 64 << 10;
@@ -38,23 +41,27 @@ public final class TablePreparer {
   public void addTable(StoredTable table) {
     if (table.getSizeBytes() >= MIN_TABLE_BYTES) {
       pendingTables.add(table);
-      loop.execute(this::startBatch);
+      scheduleBatch();
+    }
+  }
+
+  private void scheduleBatch() {
+    if (!isRunning && !pendingTables.isEmpty()) {
+      isRunning = true;
+      loop.schedule(pendingTables.size() < BATCH_SIZE ? BATCH_DELAY_MS : 0, this::startBatch);
     }
   }
 
   private void startBatch() {
     List<StoredTable> batch = new ArrayList<>();
-    while (!isRunning && !pendingTables.isEmpty() && batch.size() < BATCH_SIZE) {
+    while (!pendingTables.isEmpty() && batch.size() < BATCH_SIZE) {
       StoredTable table = pendingTables.remove();
       if (table.equals(store.findVerified(table.getId().key()))) {
         store.recordRead(table);
         batch.add(table);
       }
     }
-    if (batch.isEmpty()) {
-      return;
-    }
-    isRunning = true;
+
     var _ =
         loop.offload(WorkerPool.TABLE_BUILD, () -> prepareTables(batch))
             .whenComplete(
@@ -64,7 +71,7 @@ public final class TablePreparer {
                     LOGGER.debug("Preparing serving tables failed", failure);
                   }
                   isRunning = false;
-                  startBatch();
+                  scheduleBatch();
                 });
   }
 

@@ -7,6 +7,7 @@ import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.serving.build.BuildLimits;
 import com.caravel.adrollup.serving.build.InputRows;
 import com.caravel.adrollup.serving.build.TableFileBuilder;
+import com.caravel.adrollup.serving.build.TableTooLargeException;
 import com.caravel.adrollup.serving.scan.TableRead;
 import com.caravel.adrollup.serving.table.TableFile;
 import com.caravel.adrollup.serving.table.TablePartition;
@@ -28,6 +29,7 @@ import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The serving tables of {@link EventDays}: for each span, one for each group of advertisers. */
@@ -119,7 +121,7 @@ final class GeneratedTables implements AutoCloseable {
             .toList();
     if (!disk.exists(paths.getLast())) {
       try {
-        buildTables(paths, startDay, endDay, limits);
+        buildTables(paths, startDay, endDay, limits, List.of());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -127,14 +129,42 @@ final class GeneratedTables implements AutoCloseable {
     return paths;
   }
 
-  private void buildTables(List<String> paths, int startDay, int endDay, BuildLimits limits)
+  /** Omits a dimension with too many values, as a node does, but from all of the span's tables. */
+  private void buildTables(
+      List<String> paths, int startDay, int endDay, BuildLimits limits, List<Dimension> omitted)
       throws IOException {
     List<TableFileBuilder> builders = new ArrayList<>();
+    try {
+      fillTables(builders, paths, startDay, endDay, limits, omitted);
+    } catch (TableTooLargeException e) {
+      for (TableFileBuilder builder : builders) {
+        builder.close();
+      }
+      buildTables(
+          paths,
+          startDay,
+          endDay,
+          limits,
+          Stream.concat(omitted.stream(), Stream.of(e.getOmittableDimension().orElseThrow(() -> e)))
+              .toList());
+    }
+  }
+
+  private void fillTables(
+      List<TableFileBuilder> builders,
+      List<String> paths,
+      int startDay,
+      int endDay,
+      BuildLimits limits,
+      List<Dimension> omitted)
+      throws IOException {
+    List<Dimension> dimensions =
+        DIMENSIONS.stream().filter(dimension -> !omitted.contains(dimension)).toList();
     long fromMs = EventDays.START_MS + startDay * EventDays.DAY_MS;
     long toMs = EventDays.START_MS + endDay * EventDays.DAY_MS;
     for (int family = 0; family < paths.size(); family++) {
       TableSpec spec =
-          new TableSpec("family-" + family, fromMs, toMs, DIMENSIONS, TablePartition.WHOLE);
+          new TableSpec("family-" + family, fromMs, toMs, dimensions, TablePartition.WHOLE);
       builders.add(new TableFileBuilder(disk, paths.get(family), spec, limits, _ -> {}));
     }
     long endIndex = days.findIndex(toMs);
@@ -144,19 +174,20 @@ final class GeneratedTables implements AutoCloseable {
               .mapToObj(events)
               .collect(Collectors.groupingBy(event -> findFamily(event.advertiser())));
       for (Map.Entry<Integer, List<Event>> entry : eventsByFamily.entrySet()) {
-        InputRows rows = convertEvents(entry.getValue());
+        InputRows rows = InputRows.fromEvents(entry.getValue(), dimensions);
         buildNanos.addAndGet(-readCpuNanos());
         builders.get(entry.getKey()).addRows(rows);
         buildNanos.addAndGet(readCpuNanos());
       }
     }
-    buildNanos.addAndGet(-readCpuNanos());
     for (TableFileBuilder builder : builders) {
+      buildNanos.addAndGet(-readCpuNanos());
       try (builder) {
         builder.finishTable(new byte[0]);
+      } finally {
+        buildNanos.addAndGet(readCpuNanos());
       }
     }
-    buildNanos.addAndGet(readCpuNanos());
     builtEventCount.addAndGet(endIndex - days.findIndex(fromMs));
   }
 

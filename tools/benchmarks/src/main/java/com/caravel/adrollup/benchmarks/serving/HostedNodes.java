@@ -31,11 +31,13 @@ final class HostedNodes {
     Path root = Path.of(arguments[0]);
     LocalCluster cluster = new LocalCluster(root);
     ClusterDirectory directory = cluster.getDirectory();
-    if (!directory.isInitialized()) {
-      Map<String, String> settings = new HashMap<>();
-      for (int index = 2; index < arguments.length; index += 2) {
-        settings.put(arguments[index], arguments[index + 1]);
-      }
+    Map<String, String> settings = new HashMap<>();
+    for (int index = 2; index < arguments.length; index += 2) {
+      settings.put(arguments[index], arguments[index + 1]);
+    }
+    if (directory.isInitialized()) {
+      cluster.openConfiguration().updateSettings(settings);
+    } else {
       cluster
           .openConfiguration()
           .initializeCluster(List.of("site"), Integer.parseInt(arguments[1]), settings, false);

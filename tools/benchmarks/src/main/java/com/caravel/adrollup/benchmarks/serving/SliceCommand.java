@@ -185,7 +185,14 @@ public final class SliceCommand implements Callable<Integer> {
     Map<String, String> allSettings = new TreeMap<>(COMMON_SETTINGS);
     if (home == null) {
       // A slice stands for a larger day.
-      allSettings.putAll(Map.of("serving_min_day_rows", "1", "serving_partition_rows", "50000"));
+      allSettings.putAll(
+          Map.of(
+              "serving_min_day_rows",
+              "1",
+              "serving_partition_rows",
+              "50000",
+              "serving_range_rows",
+              "1"));
       allSettings.putAll(settings);
     }
     List<String> arguments =
