@@ -19,3 +19,10 @@ on a busy machine. The recount of raw rows took **881 ns per event and replica i
 That is still about four reads of each row, because at this density every segment is merged several times, and a merged segment is new. Production's density, with fewer merges, was not measured.
 
 **Test.** `VerifiedSegmentsTest` plants second copies and lost segments in a verified hour.
+
+## The present hour
+
+An hour with over a sixteenth of new rows was read whole, so frequent passes read the present hour again each time: 3.5 times per row in five one-minute periods. A pass now finds the time from which reading all rows is cheapest, and checks only the added rows before it.
+With passes every 15 minutes, the recount went from 0.37 to 0.22 times the cost of the folds, in two runs at different loads. That includes reading tuple hashes in one loop, whose cache misses overlap.
+
+A recount over several dictionary generations recoded every row of the smaller ones, only to hash it. Rows are now hashed in their own dictionary, and merged and cancelled by that hash.
