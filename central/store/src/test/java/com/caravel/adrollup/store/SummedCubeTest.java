@@ -113,6 +113,34 @@ class SummedCubeTest {
   }
 
   @Test
+  void theLargestAdvertiserGetsTablesRightAfterEachFlush() {
+    StoreFixture fixture =
+        new StoreFixture(
+            1,
+            Settings.DEFAULTS
+                .with(StoreSettings.ROLLUP_MIN_ROWS.key(), "2")
+                .with(StoreSettings.SEGMENT_ROWS.key(), "200000"));
+    SplittableRandom random = new SplittableRandom(1);
+    List<Event> events = new ArrayList<>();
+    Set<String> verifiedFiles = new HashSet<>();
+    for (int flush = 0; flush < 9; flush++) {
+      List<Event> added = createEvents(random, flush, 2500, true);
+      events.addAll(added);
+      fixture.foldEvents(flush, added);
+      fixture.getSimulation().runFor(11_000);
+
+      verifyNewCubes(fixture, verifiedFiles);
+      try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+        assertThat(countPlannedRows(snapshot, events, Dimension.CAMPAIGN))
+            .as("flush=%d", flush)
+            .isLessThan(events.size() / 8);
+      }
+    }
+    fixture.await(fixture.getStore().compact());
+    fixture.assertContents(events);
+  }
+
+  @Test
   void sumsTheCubesOfItsInputsUntilThePartitionHasGrownFarBeyondThem() throws IOException {
     StoreFixture fixture =
         new StoreFixture(1, Settings.DEFAULTS.with(StoreSettings.SEGMENT_ROWS.key(), "4000"));

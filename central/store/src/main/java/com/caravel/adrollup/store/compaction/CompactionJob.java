@@ -29,6 +29,8 @@ public record CompactionJob(List<Partition> inputs, Kind kind) {
     MERGE_SEGMENTS_ONLY,
     /** One partition of the same segments, with a new cube. */
     BUILD_CUBE,
+    /** The same with a provisional cube, of the largest advertisers alone. */
+    BUILD_PROVISIONAL_CUBE,
     /** The one input, with new files instead of those that have rows of purged advertisers. */
     PURGE,
     /** One partition of long-term rollups, without segments or purged advertisers. */

@@ -53,6 +53,9 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows, boolean ha
   /** Segments below this share of maxSegmentRows, as a divisor, all count as equally large. */
   private static final int SMALLEST_TIER_DIVISOR = 1024;
 
+  /** Dense segments get a provisional cube once they have this many times minRollupRows. */
+  private static final int PROVISIONAL_ROW_FACTOR = 1024;
+
   private static final int MAX_MERGE_WIDTH = 64;
 
   private static final long MAX_GROUP_GAP_MS = Duration.ofMinutes(10).toMillis();
@@ -115,6 +118,13 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows, boolean ha
                 selectFirst(
                     denseGroups,
                     group -> selectFirstCube(group, isOverdue).map(this::mergeIfLarge)))
+        .or(
+            () ->
+                selectFirst(
+                    groupByTime(
+                        filterPartitions(
+                            partitions, input -> input.rollups() == null && isDense(input))),
+                    this::selectProvisionalCube))
         .or(() -> selectFirstCube(sparse, isOverdue))
         .or(
             () ->
@@ -122,6 +132,17 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows, boolean ha
                     selectCubeTier(
                         filterPartitions(large, partition -> partition.hasCube()),
                         BUSY_GROWTH_FACTOR)));
+  }
+
+  /**
+   * Reports read the newest rows from the shards, and would spend most of their time on those of
+   * the largest advertisers that wait for a first cube.
+   */
+  private Optional<CompactionJob> selectProvisionalCube(List<Partition> inputs) {
+    long rowCount = Partition.countRows(inputs);
+    return rowCount >= (long) PROVISIONAL_ROW_FACTOR * minRollupRows && rowCount <= maxSegmentRows
+        ? Optional.of(new CompactionJob(inputs, CompactionJob.Kind.BUILD_PROVISIONAL_CUBE))
+        : Optional.empty();
   }
 
   /**
@@ -212,7 +233,7 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows, boolean ha
             .map(
                 input ->
                     new CubeInput(
-                        input.segments(), input.rollups() instanceof CubeFile cube ? cube : null))
+                        input.segments(), input.hasCube() ? (CubeFile) input.rollups() : null))
             .toList();
     long rowCount = Partition.countRows(partitions);
     long plannedRowCount = CubeInput.getMeanPlannedRowCount(inputs);
@@ -253,7 +274,7 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows, boolean ha
   public boolean isLongJob(CompactionJob job) {
     return switch (job.kind()) {
       case PURGE, EXPIRE_SEGMENTS -> true;
-      case DELETE, DELETE_CUBES -> false;
+      case DELETE, DELETE_CUBES, BUILD_PROVISIONAL_CUBE -> false;
       case MERGE_SEGMENTS, MERGE_SEGMENTS_ONLY ->
           Partition.countRows(job.inputs()) > maxSegmentRows;
       case BUILD_CUBE ->
@@ -270,6 +291,7 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows, boolean ha
         ? 0
         : switch (job.kind()) {
           case MERGE_SEGMENTS, MERGE_SEGMENTS_ONLY -> job.inputs().size();
+          case BUILD_PROVISIONAL_CUBE -> 0;
           default -> filterPartitions(job.inputs(), input -> input.rollups() == null).size();
         };
   }

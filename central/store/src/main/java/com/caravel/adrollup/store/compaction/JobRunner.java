@@ -5,6 +5,7 @@ import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.cube.CubeFactory;
+import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.cube.CubeInput;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.error.CorruptStoreException;
@@ -41,6 +42,12 @@ public record JobRunner(
             case MERGE_SEGMENTS, MERGE_SEGMENTS_ONLY -> mergeSegments(job, writer);
             case BUILD_CUBE ->
                 List.of(buildCube(job.inputs(), policy.selectSummedInputs(job.inputs()), writer));
+            case BUILD_PROVISIONAL_CUBE ->
+                List.of(
+                    joinPartitions(
+                        job.inputs(),
+                        cubes.buildProvisionalCube(Partition.listSegments(job.inputs())),
+                        writer));
             case PURGE -> purgePartition(job.inputs().getFirst(), writer);
             case EXPIRE_SEGMENTS -> expirePartitions(job.inputs(), writer);
             case DELETE_CUBES ->
@@ -171,12 +178,17 @@ public record JobRunner(
   private Partition buildCube(
       List<Partition> inputs, List<CubeInput> cubeInputs, PartitionWriter writer)
       throws IOException {
-    List<Segment> segments = Partition.listSegments(inputs);
+    return joinPartitions(
+        inputs, cubes.buildCube(Partition.listSegments(inputs), cubeInputs), writer);
+  }
+
+  private static Partition joinPartitions(
+      List<Partition> inputs, CubeFile cube, PartitionWriter writer) {
     return inputs
         .getFirst()
         .withFiles(
-            segments,
-            writer.addSummary(cubes.buildCube(segments, cubeInputs)),
+            Partition.listSegments(inputs),
+            writer.addSummary(cube),
             inputs.stream().mapToInt(Partition::purgedCount).min().orElseThrow());
   }
 

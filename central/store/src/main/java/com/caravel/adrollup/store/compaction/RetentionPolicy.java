@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.compaction;
 
 import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.version.Partition;
 import java.util.List;
 import java.util.Optional;
@@ -28,7 +29,8 @@ public final class RetentionPolicy {
       return unpurged.map(
           partition -> new CompactionJob(List.of(partition), CompactionJob.Kind.PURGE));
     }
-    List<Partition> withCubes = partitions.stream().filter(Partition::hasCube).toList();
+    List<Partition> withCubes =
+        partitions.stream().filter(partition -> partition.rollups() instanceof CubeFile).toList();
     if (needsSpace && !withCubes.isEmpty()) {
       return Optional.of(new CompactionJob(withCubes, CompactionJob.Kind.DELETE_CUBES));
     }

@@ -47,6 +47,9 @@ final class CubeBuilder implements Closeable {
    */
   private static final int ROWS_PER_SAMPLE = 64;
 
+  /** A provisional cube has the sections with this share of the rows, as a divisor. */
+  private static final int PROVISIONAL_SHARE_DIVISOR = 32;
+
   private static final int MIN_SUMMED_SAMPLE_ROWS = 2048;
 
   private final StoreDirectory storeDirectory;
@@ -63,6 +66,8 @@ final class CubeBuilder implements Closeable {
 
   private final long plannedRowCount;
   private final int spanClass;
+  private final boolean isProvisional;
+  private final long minSectionRowCount;
   private final long dayStartMs;
   private final boolean spansMostOfDay;
   private final boolean isScattered;
@@ -83,7 +88,9 @@ final class CubeBuilder implements Closeable {
       SpillArena arena,
       DataFileWriter file,
       List<Segment> segments,
-      List<CubeInput> summedInputs) {
+      List<CubeInput> summedInputs,
+      boolean isProvisional) {
+    this.isProvisional = isProvisional;
     storeDirectory = factory.directory();
     limits = factory.limits();
     tasks = factory.createTasks();
@@ -106,8 +113,13 @@ final class CubeBuilder implements Closeable {
     dayStartMs = Grain.DAY.getCellStart(timesMs.getMin());
     spansMostOfDay = timesMs.getMax() - timesMs.getMin() >= CubeFactory.MIN_DAY_SPAN_MS;
     long rowCount = new CubeInput(segments, null).countRows();
+    minSectionRowCount =
+        isProvisional
+            ? Math.max(limits.getMinParentRows(), rowCount / PROVISIONAL_SHARE_DIVISOR)
+            : limits.minSectionRows();
     isScattered =
         spansMostOfDay
+            && !isProvisional
             && summedInputs.isEmpty()
             && Math.max(segments.size(), rowCount / limits.getMinBaseRows())
                 >= MIN_SCATTERED_SEGMENT_COUNT;
@@ -199,6 +211,7 @@ final class CubeBuilder implements Closeable {
         Cuboid.LEVEL_MASKS,
         amounts,
         plannedRowCount,
+        isProvisional,
         declared.writeAxes(sections, file));
   }
 
@@ -218,7 +231,7 @@ final class CubeBuilder implements Closeable {
                       Math.floorMod(-offsetMs / TimeCells.QUARTER_MS, TimeCells.QUARTER_COUNT),
                       amounts));
             });
-    sections.removeIf(section -> section.rowCount < limits.minSectionRows() && !isScattered());
+    sections.removeIf(section -> section.rowCount < minSectionRowCount && !isScattered());
     return sections;
   }
 

@@ -62,9 +62,19 @@ public record CubeFactory(
    * @param inputs none, or rows whose every section has the same events as that of segments
    */
   public CubeFile buildCube(List<Segment> segments, List<CubeInput> inputs) throws IOException {
+    return writeCube(segments, inputs, /* isProvisional= */ false);
+  }
+
+  /** Works like {@link #buildCube(List)} for a cube that {@link CubeFile#isProvisional}. */
+  public CubeFile buildProvisionalCube(List<Segment> segments) throws IOException {
+    return writeCube(segments, List.of(), /* isProvisional= */ true);
+  }
+
+  private CubeFile writeCube(List<Segment> segments, List<CubeInput> inputs, boolean isProvisional)
+      throws IOException {
     try (DataFileWriter file = new DataFileWriter(directory, CubeFile.EXTENSION);
         SpillArena arena = new SpillArena(directory, limits.levelMemoryBytes());
-        CubeBuilder builder = new CubeBuilder(this, arena, file, segments, inputs)) {
+        CubeBuilder builder = new CubeBuilder(this, arena, file, segments, inputs, isProvisional)) {
       return CubeFile.open(
           directory,
           file.finishFile(builder.writeBody(zones), DataFile.MAX_FORMAT_VERSION),

@@ -44,6 +44,7 @@ public final class CubeFile implements SummaryFile {
    * @param levelMasks the dimensions of those levels; null before format version 6
    * @param amounts those of the {@link TreeFile}; null before format version 6, which has the
    *     built-in ones
+   * @param isProvisional see {@link CubeFile#isProvisional}
    * @param plannedRowCount if the file sums other cubes, the mean row count of those that were
    *     built from raw rows, and otherwise 0
    */
@@ -55,6 +56,7 @@ public final class CubeFile implements SummaryFile {
       @Nullable List<List<Integer>> levelMasks,
       @Nullable List<Measure> amounts,
       long plannedRowCount,
+      boolean isProvisional,
       List<DeclaredAxis> declared) {
     Metadata {
       declared = Objects.requireNonNullElse(declared, List.of());
@@ -255,6 +257,11 @@ public final class CubeFile implements SummaryFile {
                         declaredGroup.toString(), declaredGroup, /* numeric= */ false)
                     : dimension)
         .toList();
+  }
+
+  /** Returns whether the file has only the largest sections, until a complete cube replaces it. */
+  public boolean isProvisional() {
+    return metadata.isProvisional();
   }
 
   TreeFile getTrees() {

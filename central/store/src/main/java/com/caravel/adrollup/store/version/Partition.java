@@ -102,8 +102,9 @@ public record Partition(
     return isSealed && !hasExpired() && getRetractionCount() == 0;
   }
 
+  /** Returns whether the partition has a cube that is not provisional. */
   public boolean hasCube() {
-    return rollups instanceof CubeFile;
+    return rollups instanceof CubeFile cube && !cube.isProvisional();
   }
 
   public boolean hasArchivedRows() {
