@@ -59,7 +59,18 @@ class ResealTest {
   }
 
   @Test
-  void theRebuildDoesNotWaitForeverForAShard() {
+void aBackfillWithoutCorrectionsIsNoDeltaAndSoHasNoLimit() {
+cluster.changeSettings(settings -> settings.with("max_result_rows", "24"), Retention.KEEP_ALL);
+cluster.foldEvents(IntStream.range(0, EVENT_COUNT).mapToObj(index -> createEvent(index).toBuilder().setEventId("backfill-" + index).build()).toList());
+cluster.flushStores();
+
+checkReportsFor(ServingCluster.ROUND_MS);
+
+assertThat(cluster.sumStatuses(status -> status.routing().restartCount())).isZero();
+}
+
+@Test
+void theRebuildDoesNotWaitForeverForAShard() {
     correctEvents(20);
     cluster.sealDay(
         DAY_START_MS, cluster.getTopology().getActiveShards().getFirst().replicas()::contains);

@@ -56,7 +56,8 @@ public record UncoveredRows(
     List<TimeRange> unsealedRanges = new ArrayList<>();
     List<ScanSource> signedRows = new ArrayList<>();
     List<ScanSource> addedRows = new ArrayList<>();
-    for (TableSpan span : spans) {
+    SealedRows sealedRows = snapshot.getSealedRows();
+for (TableSpan span : spans) {
       TimeRange times = span.clipRange(range);
       if (stripe.listRanges(times.fromMs(), times.toMs()).isEmpty()) {
         continue;
@@ -74,20 +75,23 @@ public record UncoveredRows(
           signedRows.add(
               new RangeSource(rows.selectSupersededBodies(span.cutoffMs()), List.of(times)));
         }
-      } else if (span.hasCutoff()
-          || snapshot.getSealedRows().mayHaveUnsealedRows(day, day + TableKey.DAY_MS)) {
-        if (span.hasCutoff()) {
-          signedRows.add(
-              new RangeSource(snapshot.getSealedRows().selectResealedRows(), List.of(times)));
-        }
-        changedDays.add(day);
-        unsealedRanges.add(times);
-      }
+      } else if (span.hasCutoff()) {
+signedRows.add(new RangeSource(sealedRows.selectResealedRows(), List.of(times)));
+changedDays.add(day);
+unsealedRanges.add(times);
+} else if (sealedRows.mayHaveUnsealedRows(day, day + TableKey.DAY_MS)) {
+if (sealedRows.mayRetractSealedRows(day)) {
+changedDays.add(day);
+unsealedRanges.add(times);
+} else {
+addedRows.add(new RangeSource(sealedRows.selectUnsealedRows(), List.of(times)));
+}
+}
     }
     if (!unsealedRanges.isEmpty()) {
       signedRows.add(
           new RangeSource(
-              snapshot.getSealedRows().selectUnsealedRows(),
+              sealedRows.selectUnsealedRows(),
               RangeSource.joinRanges(unsealedRanges.stream())));
     }
     return new UncoveredRows(
