@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.shard;
 
+import com.caravel.adrollup.store.SealedRows;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.report.RangeSource;
 import com.caravel.adrollup.query.session.DayStripe;

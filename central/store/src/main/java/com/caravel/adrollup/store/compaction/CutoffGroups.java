@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
  */
 public record CutoffGroups(long periodMs, long nowMs, long watermarkMs, int minRowCount) {
   /** Tables that lag further behind make reports read the raw rows of a merged segment. */
-  private static final int KEPT_CUTOFF_COUNT = 8;
+  private static final int KEPT_CUTOFF_COUNT = 6;
 
   private record Key(long period, boolean spansCutoff) {
     static final Key SMALL = new Key(Long.MIN_VALUE, false);

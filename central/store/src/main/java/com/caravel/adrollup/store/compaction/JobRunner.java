@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.compaction;
 
+import com.caravel.adrollup.store.segment.SavedTimeIndex;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ReadBuffers;
@@ -61,9 +62,10 @@ public record JobRunner(
 
   private List<Partition> mergeSegments(CompactionJob job, PartitionWriter writer)
       throws IOException {
-    return createOutputs(
-        job.inputs().getFirst(),
-        writeMergedSegments(Partition.listSegments(job.inputs()), policy.maxSegmentRows(), writer),
+    List<Segment> inputs = Partition.listSegments(job.inputs());
+List<Segment> outputs = writeMergedSegments(inputs, policy.maxSegmentRows(), writer);
+SavedTimeIndex.prepareOutputs(inputs, outputs);
+return createOutputs(job.inputs().getFirst(), outputs,
         job.kind() == CompactionJob.Kind.MERGE_SEGMENTS,
         job.inputs().stream().allMatch(this::keepsEvents)
             ? policy.selectSummedInputs(job.inputs())

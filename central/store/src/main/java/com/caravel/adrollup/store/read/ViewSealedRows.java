@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.read;
 
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.Scan;

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.segment;
 
+import java.util.List;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.SavedRange;
@@ -23,6 +24,8 @@ public final class SavedTimeIndex {
   /** Reports use the last few cutoffs, and an export two more. */
   private static final int MAX_DIVISION_COUNT = 6;
 
+private static final int RECENT_CUTOFF_COUNT = 3;
+
   /**
    * Takes one row, which is at {@code row} in {@code block} and at {@code position} in a selection.
    */
@@ -38,7 +41,10 @@ public final class SavedTimeIndex {
   /** From the least recently used. Guarded by this index. */
   private final SequencedMap<Long, Division> divisionsByCutoff = new LinkedHashMap<>();
 
-  private @Nullable BitSet supersededVoids;
+  /** Those of the last checksums, newest first. Concurrent updates may lose one, which costs only time. */
+private volatile List<Long> recentCutoffsMs = List.of();
+
+private @Nullable BitSet supersededVoids;
 
   SavedTimeIndex(Segment segment) {
     this.segment = segment;
@@ -75,7 +81,14 @@ public final class SavedTimeIndex {
     }
   }
 
-  public boolean hasEarlierRows(long cutoffMs) {
+  /** Divides the {@code outputs} of a merge at the cutoffs in use on its {@code inputs}, so that no report waits for that. */
+public static void prepareOutputs(List<Segment> inputs, List<Segment> outputs) {
+for (long cutoffMs : inputs.stream().flatMap(input -> input.getSavedTimeIndex().recentCutoffsMs.stream()).distinct().sorted().toList()) {
+outputs.forEach(output -> { var _ = output.getSavedTimeIndex().computeChecksum(cutoffMs); });
+}
+}
+
+public boolean hasEarlierRows(long cutoffMs) {
     return metadata.minSavedAtMs() < cutoffMs;
   }
 
@@ -125,6 +138,9 @@ public final class SavedTimeIndex {
 
   /** Returns the signed sum of the terms of the rows that were saved before {@code cutoffMs}. */
   public long computeChecksum(long cutoffMs) {
+if (!recentCutoffsMs.contains(cutoffMs)) {
+recentCutoffsMs = Stream.concat(Stream.of(cutoffMs), recentCutoffsMs.stream()).limit(RECENT_CUTOFF_COUNT).toList();
+}
     if (!hasEarlierRows(cutoffMs)) {
       return 0;
     }
