@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving;
 
+import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.Json;
@@ -45,7 +46,7 @@ class ResealTest {
       assertThat(cluster.sumStatuses(ServingStatus::buildCount)).isEqualTo(TABLE_COUNT);
       for (String replica : shard.replicas()) {
         cluster.sealDay(DAY_START_MS, replica::equals);
-        checkReportsFor(2 * ServingCluster.ROUND_MS);
+        checkReportsFor(ServingCluster.ROUND_MS);
       }
     }
     checkReportsFor(8 * ServingCluster.ROUND_MS);
@@ -75,14 +76,32 @@ void theRebuildDoesNotWaitForeverForAShard() {
     cluster.sealDay(
         DAY_START_MS, cluster.getTopology().getActiveShards().getFirst().replicas()::contains);
 
-    cluster.simulation.runFor(400 * ServingCluster.ROUND_MS);
+    cluster.simulation.runFor(15 * ServingCluster.ROUND_MS);
 
     assertThat(cluster.sumStatuses(ServingStatus::buildCount)).isGreaterThan(TABLE_COUNT);
     checkReportsFor(ServingCluster.ROUND_MS);
   }
 
-  @Test
-  void theStoreKeepsASmallDifferenceForSomeHours() {
+  /** One replica seals a day while a load continues, so its peers can never adopt that seal. */
+@Test
+void tablesFollowTheSealThatTheReplicasOfAShardAgreeOn() {
+long dayStartMs = DAY_START_MS + ServingCluster.DAY_MS;
+IntFunction<Event> events = index -> createEvent(index).toBuilder().setEventTimeMs(dayStartMs + index).build();
+List<String> laggingReplicas = cluster.getTopology().getActiveShards().getFirst().replicas();
+cluster.foldEvents(IntStream.range(0, 800).mapToObj(events).toList());
+cluster.sealDay(dayStartMs, name -> !laggingReplicas.subList(1, 3).contains(name));
+cluster.foldEvents(IntStream.range(800, 840).mapToObj(events).toList());
+cluster.simulation.runFor(10 * ServingCluster.ROUND_MS);
+assertThat(cluster.sumStatuses(ServingStatus::buildCount)).isEqualTo(TABLE_COUNT);
+
+cluster.sealDay(dayStartMs, laggingReplicas::contains);
+cluster.waitForTables();
+
+assertThat(cluster.listHoldersByFile()).hasSize(2 * TABLE_COUNT);
+}
+
+@Test
+void theStoreKeepsASmallDifferenceForSomeHours() {
     correctEvents(20);
     cluster.sealDay(DAY_START_MS, _ -> true);
     assertThat(hasPreviousSeal()).isTrue();

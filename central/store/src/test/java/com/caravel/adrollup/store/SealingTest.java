@@ -87,8 +87,7 @@ class SealingTest {
   }
 
   @Test
-  void aBackfilledDayIsDueSoonAfterTheBackfillEnds() {
-    StoreFixture store = createStore(1, Settings.DEFAULTS);
+  void aBackfilledDayIsDueSoonAfterTheBackfillEnds() { StoreFixture store = createStore(1, Settings.DEFAULTS.with(StoreSettings.SEGMENT_ROWS.key(), "50"));
     DaySealer sealer = store.getStore().startSealing();
     backfillDay(store, DAY_START_MS, 80);
     assertThat(countIntervalsUntilDue(store, sealer, () -> {})).isBetween(2, 4);
@@ -103,7 +102,20 @@ class SealingTest {
   }
 
   @Test
-  void aDayWaitsLongerWhileTheBackfillContinuesInOthers() {
+void aSmallDayIsSealedAgainForASmallRemainder() {
+StoreFixture store = createStore(1, Settings.DEFAULTS);
+DaySealer sealer = store.getStore().startSealing();
+backfillDay(store, DAY_START_MS, 200);
+store.await(store.getStore().flush());
+store.await(sealer.sealDay(DAY_START_MS));
+
+backfillDay(store, DAY_START_MS, 1);
+
+assertThat(countIntervalsUntilDue(store, sealer, () -> {})).isBetween(2, 4);
+}
+
+@Test
+void aDayWaitsLongerWhileTheBackfillContinuesInOthers() {
     StoreFixture store = createStore(1, Settings.DEFAULTS);
     DaySealer sealer = store.getStore().startSealing();
     backfillDay(store, DAY_START_MS, 80);

@@ -40,8 +40,12 @@ public final class LayoutCatalog {
   private static final Logger LOGGER = LoggerFactory.getLogger(LayoutCatalog.class);
   private static final long SUMMARY_TIMEOUT_MS = 5_000;
 
-  /** After one shard has sealed a day again, its tables wait for the others for this many polls. */
-  private static final long RESEAL_POLL_COUNT = 360;
+  // After a shard has sealed a day again, the rebuild waits for the next one about as long as sealing takes.
+  private static final long SEALED_ROWS_PER_POLL = 10_000_000;
+  private static final long MIN_RESEAL_POLL_COUNT = 6;
+
+  /** A day's present inputs, whose layout is due at {@code endPoll} unless they change first. */
+  private record ResealWait(DayLayout.Inputs inputs, long endPoll) {}
 
   private final NodeEnvironment environment;
   private final SealMonitor monitor;
@@ -54,9 +58,7 @@ public final class LayoutCatalog {
   /** Null until a replica of every shard has answered one poll. */
   private SealMonitor.@Nullable ClusterDays days;
 
-  /** The poll since which each day has waited for further reseals. */
-  private Map<Long, Long> firstPollsByAwaitedDay = new HashMap<>();
-
+  private Map<Long, ResealWait> waitsByDay = new HashMap<>();
   private long pollCount;
   private TablePlacement placement;
   private long monitorChangeCount = -1;
@@ -83,7 +85,7 @@ public final class LayoutCatalog {
                 changeCount++;
               }
               pollCount++;
-              if (firstPollsByAwaitedDay.containsValue(pollCount - RESEAL_POLL_COUNT)
+              if (waitsByDay.values().stream().anyMatch(wait -> wait.endPoll() == pollCount)
                   || monitorChangeCount != monitor.getChangeCount()
                   || topologyVersion != environment.topology().version()) {
                 monitorChangeCount = monitor.getChangeCount();
@@ -137,6 +139,7 @@ public final class LayoutCatalog {
   public int countUnplannedDays(List<Seal> localSeals) {
     Set<Long> unplannedDays = new HashSet<>(unloadedInputsByDay.keySet());
     unplannedDays.addAll(openDays.listUnloadedDays());
+waitsByDay.forEach((day, wait) -> { if (pollCount < wait.endPoll()) { unplannedDays.add(day); } });
     for (Seal seal : localSeals) {
       if (monitor.hasMissedSeal(environment.nodeName(), seal)) {
         unplannedDays.add(seal.dayStartMs());
@@ -221,21 +224,17 @@ public final class LayoutCatalog {
     changeCount++;
     layoutsByDay.keySet().removeIf(this::isWithoutTables);
     unloadedInputsByDay.clear();
-    Map<Long, Long> previousPolls = firstPollsByAwaitedDay;
-    firstPollsByAwaitedDay = new HashMap<>();
+    Map<Long, ResealWait> previousWaits = waitsByDay;
+waitsByDay = new HashMap<>();
     newDays
         .sealsByDay()
         .forEach(
             (day, seals) -> {
               DayLayout.Inputs inputs = createInputs(seals);
               DayLayout layout = layoutsByDay.get(day);
-              if (layout != null
-                  && awaitsReseals(day, layout.getInputs(), inputs)
-                  && pollCount
-                          - firstPollsByAwaitedDay.computeIfAbsent(
-                              day, _ -> previousPolls.getOrDefault(day, pollCount))
-                      < RESEAL_POLL_COUNT) {
-                return;
+if (layout != null && awaitsReseals(day, layout.getInputs(), inputs)
+&& recordWait(day, inputs, previousWaits.get(day))) {
+return;
               }
               if (!isWithoutTables(day) && (layout == null || !layout.getInputs().equals(inputs))) {
                 unloadedInputsByDay.put(day, inputs);
@@ -259,7 +258,16 @@ public final class LayoutCatalog {
                         && monitor.hasGrownDay(seal.getKey(), dayStartMs));
   }
 
-  private DayLayout.Inputs createInputs(SortedMap<Integer, Seal> sealsByShard) {
+  /** Returns whether the day still waits. */
+private boolean recordWait(long dayStartMs, DayLayout.Inputs inputs, @Nullable ResealWait previous) {
+long rowCount = inputs.sealsByShard().values().stream().mapToLong(seal -> seal.digest().rowCount()).max().orElse(0);
+ResealWait wait = previous != null && previous.inputs().equals(inputs) ? previous
+: new ResealWait(inputs, pollCount + Math.max(MIN_RESEAL_POLL_COUNT, rowCount / SEALED_ROWS_PER_POLL));
+waitsByDay.put(dayStartMs, wait);
+return pollCount < wait.endPoll();
+}
+
+private DayLayout.Inputs createInputs(SortedMap<Integer, Seal> sealsByShard) {
     Settings settings = environment.settings();
     return new DayLayout.Inputs(
         sealsByShard,

@@ -125,7 +125,7 @@ final class OpenDayIndex {
     long settledMs = findSettledMs(snapshot, grid);
     long nowMs = environment.clock().getWallTimeMs();
     EventLoop loop = environment.loop();
-    return loop.offload(WorkerPool.QUERY, () -> selectCutoffs(snapshot, grid, settledMs, nowMs))
+    return loop.offload(WorkerPool.QUERY, () -> selectCutoffs(snapshot, previous, grid, settledMs, nowMs))
         .whenComplete((_, _) -> snapshot.close())
         .thenCompose(
             cutoffsByDay ->
@@ -149,15 +149,14 @@ final class OpenDayIndex {
    * SavedRange#START_MS} means.
    */
   private static SortedMap<Long, Long> selectCutoffs(
-      StoreSnapshot snapshot, CutoffGrid grid, long settledMs, long nowMs) {
+      StoreSnapshot snapshot, State previous, CutoffGrid grid, long settledMs, long nowMs) {
     SortedMap<Long, Long> cutoffsByDay = new TreeMap<>();
     for (long dayStartMs : snapshot.getSealedRows().listDays()) {
       if (!grid.isRetired(dayStartMs, nowMs)) {
         long cutoffMs = Math.min(settledMs, grid.getFinalCutoffMs(dayStartMs));
         cutoffsByDay.put(
             dayStartMs,
-            snapshot.getSavedRows().hasUnflushedBodies(null, dayStartMs, cutoffMs)
-                ? SavedRange.START_MS
+            cutoffMs > getDay(previous.daysByStart, dayStartMs).latestCutoffMs() && snapshot.getSavedRows().hasUnflushedBodies(null, dayStartMs, cutoffMs) ? SavedRange.START_MS
                 : cutoffMs);
       }
     }

@@ -50,6 +50,9 @@ final class Compactor {
    */
   private static final double MIN_BACKFILL_GROWTH = 1.0 / 8;
 
+/** The same for a day that is no larger than a merge, and so is sealed in seconds. */
+private static final double MIN_SMALL_DAY_GROWTH = 1.0 / 256;
+
   /**
    * While a backfill continues, a day that it has doubled is sealed after this share of a stability
    * period.
@@ -415,11 +418,15 @@ final class Compactor {
    */
   private boolean isBackfillComplete(long dayStartMs, DayAge age) {
     double growth = computeGrowth(dayStartMs);
-    return (growth >= MIN_BACKFILL_GROWTH && state.getMonotonicMs() >= backfillIdleTimeMs)
+    return (growth >= getMinBackfillGrowth(dayStartMs) && state.getMonotonicMs() >= backfillIdleTimeMs)
         || (growth >= 1 && age.stablePeriodCount() >= BACKFILL_PERIOD_COUNT);
   }
 
-  /** Returns the ratio of the day's unsealed rows to its sealed ones. */
+  private double getMinBackfillGrowth(long dayStartMs) {
+return Partition.countRows(selector.listSealable(dayStartMs)) <= state.getLimits().compactionPolicy().maxSegmentRows() ? MIN_SMALL_DAY_GROWTH : MIN_BACKFILL_GROWTH;
+}
+
+/** Returns the ratio of the day's unsealed rows to its sealed ones. */
   private double computeGrowth(long dayStartMs) {
     List<Partition> day = selector.listSealable(dayStartMs);
     long sealedRowCount = Partition.countRows(day.stream().filter(Partition::isSealed).toList());
@@ -435,7 +442,7 @@ final class Compactor {
           reservesDays
               && listReserved(dayStartMs).isEmpty()
               && selector.getDayAge(dayStartMs, 0).isClosed()
-              && computeGrowth(dayStartMs) >= MIN_BACKFILL_GROWTH;
+              && computeGrowth(dayStartMs) >= getMinBackfillGrowth(dayStartMs);
       getActivity(dayStartMs).deferJobs(awaitsBackfill);
     } else if (busyPartitions.stream()
         .noneMatch(partition -> partition.getDayStartMs() == dayStartMs)) {

@@ -142,7 +142,10 @@ public final class MemtableView {
    * com.caravel.adrollup.store.SavedRows#computeChecksum}.
    */
   public long computeChecksum(@Nullable Long advertiser, long fromMs, long toMs, long cutoffMs) {
-    long[] sum = {0};
+    if (!mayHaveEarlierRows(cutoffMs)) {
+return 0;
+}
+long[] sum = {0};
     for (int sectionId : findSections(advertiser, fromMs, toMs)) {
       visitEarlierRows(
           sectionId,
@@ -188,15 +191,17 @@ public final class MemtableView {
     }
   }
 
-  private interface RowVisitor {
+  private boolean mayHaveEarlierRows(long cutoffMs) {
+return memtable.getSavedTimes().mayHaveEarlierRows(chunks, totals.chunkCount(), cutoffMs);
+}
+
+private interface RowVisitor {
     void visitRow(int reference, RowBuffer chunk, int chunkRow);
   }
 
   private void visitEarlierRows(
       int sectionId, long fromMs, long toMs, long cutoffMs, RowVisitor visitor) {
-    if (sections.countRows(sectionId) == 0) {
-      return;
-    }
+    if (sections.countRows(sectionId) == 0 || !mayHaveEarlierRows(cutoffMs)) { return; }
     long[] minTimesMs = memtable.getSavedTimes().getMinTimesMs(chunks, totals.chunkCount());
     sections.forEachRun(
         sectionId,
