@@ -24,11 +24,14 @@ final class SealPlanner {
   /** A replica waits this long for each one that ranks before it to start a build. */
   private static final int RANK_DELAY_POLL_COUNT = 3;
 
-  /** Replicas that have sealed different parts of equal rows seal all of them after the time that an adoption may take. */
-private static final int ROWS_PER_DIVERGENCE_POLL = 1_000_000;
+  /**
+   * Replicas that have sealed different parts of equal rows seal all of them after the time that an
+   * adoption may take.
+   */
+  private static final int ROWS_PER_DIVERGENCE_POLL = 1_000_000;
 
-private static final int MIN_DIVERGENCE_POLL_COUNT = 6;
-private static final int MAX_DIVERGENCE_POLL_COUNT = 30;
+  private static final int MIN_DIVERGENCE_POLL_COUNT = 6;
+  private static final int MAX_DIVERGENCE_POLL_COUNT = 30;
 
   /** The longest wait for a peer's build, and for another attempt after a failure. */
   private static final int MAX_WAIT_POLL_COUNT = 360;
@@ -119,7 +122,12 @@ private static final int MAX_DIVERGENCE_POLL_COUNT = 30;
     int delay =
         isPeerBuilding
             ? MAX_WAIT_POLL_COUNT
-            : (isDue ? 0 : Math.clamp(day.rows().rowCount() / ROWS_PER_DIVERGENCE_POLL, MIN_DIVERGENCE_POLL_COUNT, MAX_DIVERGENCE_POLL_COUNT))
+            : (isDue
+                    ? 0
+                    : Math.clamp(
+                        day.rows().rowCount() / ROWS_PER_DIVERGENCE_POLL,
+                        MIN_DIVERGENCE_POLL_COUNT,
+                        MAX_DIVERGENCE_POLL_COUNT))
                 + RANK_DELAY_POLL_COUNT * rankOfDay.applyAsInt(day.dayStartMs());
     // Rows that follow a reservation do not restart the delay.
     Task task =

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.serving;
 
-import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.Json;
@@ -13,6 +12,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,18 +60,22 @@ class ResealTest {
   }
 
   @Test
-void aBackfillWithoutCorrectionsIsNoDeltaAndSoHasNoLimit() {
-cluster.changeSettings(settings -> settings.with("max_result_rows", "24"), Retention.KEEP_ALL);
-cluster.foldEvents(IntStream.range(0, EVENT_COUNT).mapToObj(index -> createEvent(index).toBuilder().setEventId("backfill-" + index).build()).toList());
-cluster.flushStores();
+  void aBackfillWithoutCorrectionsIsNoDeltaAndSoHasNoLimit() {
+    cluster.changeSettings(settings -> settings.with("max_result_rows", "24"), Retention.KEEP_ALL);
+    cluster.foldEvents(
+        IntStream.range(0, EVENT_COUNT)
+            .mapToObj(
+                index -> createEvent(index).toBuilder().setEventId("backfill-" + index).build())
+            .toList());
+    cluster.flushStores();
 
-checkReportsFor(ServingCluster.ROUND_MS);
+    checkReportsFor(ServingCluster.ROUND_MS);
 
-assertThat(cluster.sumStatuses(status -> status.routing().restartCount())).isZero();
-}
+    assertThat(cluster.sumStatuses(status -> status.routing().restartCount())).isZero();
+  }
 
-@Test
-void theRebuildDoesNotWaitForeverForAShard() {
+  @Test
+  void theRebuildDoesNotWaitForeverForAShard() {
     correctEvents(20);
     cluster.sealDay(
         DAY_START_MS, cluster.getTopology().getActiveShards().getFirst().replicas()::contains);
@@ -83,25 +87,26 @@ void theRebuildDoesNotWaitForeverForAShard() {
   }
 
   /** One replica seals a day while a load continues, so its peers can never adopt that seal. */
-@Test
-void tablesFollowTheSealThatTheReplicasOfAShardAgreeOn() {
-long dayStartMs = DAY_START_MS + ServingCluster.DAY_MS;
-IntFunction<Event> events = index -> createEvent(index).toBuilder().setEventTimeMs(dayStartMs + index).build();
-List<String> laggingReplicas = cluster.getTopology().getActiveShards().getFirst().replicas();
-cluster.foldEvents(IntStream.range(0, 800).mapToObj(events).toList());
-cluster.sealDay(dayStartMs, name -> !laggingReplicas.subList(1, 3).contains(name));
-cluster.foldEvents(IntStream.range(800, 840).mapToObj(events).toList());
-cluster.simulation.runFor(10 * ServingCluster.ROUND_MS);
-assertThat(cluster.sumStatuses(ServingStatus::buildCount)).isEqualTo(TABLE_COUNT);
+  @Test
+  void tablesFollowTheSealThatTheReplicasOfAShardAgreeOn() {
+    long dayStartMs = DAY_START_MS + ServingCluster.DAY_MS;
+    IntFunction<Event> events =
+        index -> createEvent(index).toBuilder().setEventTimeMs(dayStartMs + index).build();
+    List<String> laggingReplicas = cluster.getTopology().getActiveShards().getFirst().replicas();
+    cluster.foldEvents(IntStream.range(0, 800).mapToObj(events).toList());
+    cluster.sealDay(dayStartMs, name -> !laggingReplicas.subList(1, 3).contains(name));
+    cluster.foldEvents(IntStream.range(800, 840).mapToObj(events).toList());
+    cluster.simulation.runFor(10 * ServingCluster.ROUND_MS);
+    assertThat(cluster.sumStatuses(ServingStatus::buildCount)).isEqualTo(TABLE_COUNT);
 
-cluster.sealDay(dayStartMs, laggingReplicas::contains);
-cluster.waitForTables();
+    cluster.sealDay(dayStartMs, laggingReplicas::contains);
+    cluster.waitForTables();
 
-assertThat(cluster.listHoldersByFile()).hasSize(2 * TABLE_COUNT);
-}
+    assertThat(cluster.listHoldersByFile()).hasSize(2 * TABLE_COUNT);
+  }
 
-@Test
-void theStoreKeepsASmallDifferenceForSomeHours() {
+  @Test
+  void theStoreKeepsASmallDifferenceForSomeHours() {
     correctEvents(20);
     cluster.sealDay(DAY_START_MS, _ -> true);
     assertThat(hasPreviousSeal()).isTrue();

@@ -31,10 +31,13 @@ public interface SealedRows {
   /** Returns false only if no unsealed row is in [fromMs, toMs). Reads no file. */
   boolean mayHaveUnsealedRows(long fromMs, long toMs);
 
-  /** Returns false only if a day's unsealed rows are real events, as after a backfill without corrections. Reads no file. */
-boolean mayRetractSealedRows(long dayStartMs);
+  /**
+   * Returns false only if a day's unsealed rows are real events, as after a backfill without
+   * corrections. Reads no file.
+   */
+  boolean mayRetractSealedRows(long dayStartMs);
 
-/** Returns the number of a day's flushed rows outside its seal. Reads no file. */
+  /** Returns the number of a day's flushed rows outside its seal. Reads no file. */
   long countUnsealedRows(long dayStartMs);
 
   /** Returns the rows of all seals. */

@@ -1,17 +1,19 @@
 package com.caravel.adrollup.store;
 
-import com.caravel.adrollup.model.settings.Settings;
-import java.util.Map;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import com.caravel.adrollup.model.coverage.Coverage;
-import org.junit.jupiter.api.Test;
-import com.caravel.adrollup.model.event.EventType;
-import java.util.Set;
-import com.caravel.adrollup.model.batch.EventBatch;
-import com.caravel.adrollup.model.event.Event;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.settings.Settings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class CutoffCompactionTest {
   private static final long PERIOD_MS = Duration.ofMinutes(2).toMillis();
   private static final long STEP_MS = 2_000;
@@ -22,26 +24,48 @@ class CutoffCompactionTest {
     assertThat(findLongestRecentSegmentMs("0s")).isGreaterThan(PERIOD_MS);
   }
 
-  /** Returns the longest range of a segment with rows of the last five minutes, in 30 minutes of steady traffic. */
+  /**
+   * Returns the longest range of a segment with rows of the last five minutes, in 30 minutes of
+   * steady traffic.
+   */
   private static long findLongestRecentSegmentMs(String cutoffPeriod) {
     StoreFixture fixture =
-        new StoreFixture(1, Settings.DEFAULTS.with(StoreSettings.CUTOFF_PERIOD.key(), cutoffPeriod).with(StoreSettings.SEGMENT_ROWS.key(), "4000"));
+        new StoreFixture(
+            1,
+            Settings.DEFAULTS
+                .with(StoreSettings.CUTOFF_PERIOD.key(), cutoffPeriod)
+                .with(StoreSettings.SEGMENT_ROWS.key(), "4000"));
     long longestMs = 0;
-long longestOldMs = 0;
+    long longestOldMs = 0;
     for (int step = 0; step < 900; step++) {
       long nowMs = fixture.getSimulation().getTimeMs();
       List<Event> events =
-          IntStream.range(0, 16).mapToObj(index -> Event.builder("event-" + index, nowMs, EventType.IMPRESSION, 7).build().withSavedAtMs(nowMs)).toList();
-      fixture.await(fixture.getStore().fold(List.of(EventBatch.of(events)), Coverage.EMPTY, Map.of("us-east", nowMs)));
-      
+          IntStream.range(0, 16)
+              .mapToObj(
+                  index ->
+                      Event.builder("event-" + index, nowMs, EventType.IMPRESSION, 7)
+                          .build()
+                          .withSavedAtMs(nowMs))
+              .toList();
+      fixture.await(
+          fixture
+              .getStore()
+              .fold(List.of(EventBatch.of(events)), Coverage.EMPTY, Map.of("us-east", nowMs)));
+
       fixture.getSimulation().runFor(STEP_MS);
-if (step % 15 > 0) {
-continue;
-}
+      if (step % 15 > 0) {
+        continue;
+      }
       try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
-        for (Scan scan : snapshot.planScans(new ScanRequest(7L, 0, nowMs + 1, Set.of(), ScanRequest.SINGLE_BUCKET, /* rawOnly= */ true))) {
+        for (Scan scan :
+            snapshot.planScans(
+                new ScanRequest(
+                    7L, 0, nowMs + 1, Set.of(), ScanRequest.SINGLE_BUCKET, /* rawOnly= */ true))) {
           if (scan.getMaxTimeMs() > nowMs - Duration.ofMinutes(5).toMillis()) {
-            longestMs = Math.max(longestMs, scan.getMaxTimeMs() - scan.getMinTimeMs()); } else { longestOldMs = Math.max(longestOldMs, scan.getMaxTimeMs() - scan.getMinTimeMs()); }
+            longestMs = Math.max(longestMs, scan.getMaxTimeMs() - scan.getMinTimeMs());
+          } else {
+            longestOldMs = Math.max(longestOldMs, scan.getMaxTimeMs() - scan.getMinTimeMs());
+          }
         }
       }
     }

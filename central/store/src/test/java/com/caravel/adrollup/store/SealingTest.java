@@ -87,7 +87,9 @@ class SealingTest {
   }
 
   @Test
-  void aBackfilledDayIsDueSoonAfterTheBackfillEnds() { StoreFixture store = createStore(1, Settings.DEFAULTS.with(StoreSettings.SEGMENT_ROWS.key(), "50"));
+  void aBackfilledDayIsDueSoonAfterTheBackfillEnds() {
+    StoreFixture store =
+        createStore(1, Settings.DEFAULTS.with(StoreSettings.SEGMENT_ROWS.key(), "50"));
     DaySealer sealer = store.getStore().startSealing();
     backfillDay(store, DAY_START_MS, 80);
     assertThat(countIntervalsUntilDue(store, sealer, () -> {})).isBetween(2, 4);
@@ -102,20 +104,20 @@ class SealingTest {
   }
 
   @Test
-void aSmallDayIsSealedAgainForASmallRemainder() {
-StoreFixture store = createStore(1, Settings.DEFAULTS);
-DaySealer sealer = store.getStore().startSealing();
-backfillDay(store, DAY_START_MS, 200);
-store.await(store.getStore().flush());
-store.await(sealer.sealDay(DAY_START_MS));
+  void aSmallDayIsSealedAgainForASmallRemainder() {
+    StoreFixture store = createStore(1, Settings.DEFAULTS);
+    DaySealer sealer = store.getStore().startSealing();
+    backfillDay(store, DAY_START_MS, 200);
+    store.await(store.getStore().flush());
+    store.await(sealer.sealDay(DAY_START_MS));
 
-backfillDay(store, DAY_START_MS, 1);
+    backfillDay(store, DAY_START_MS, 1);
 
-assertThat(countIntervalsUntilDue(store, sealer, () -> {})).isBetween(2, 4);
-}
+    assertThat(countIntervalsUntilDue(store, sealer, () -> {})).isBetween(2, 4);
+  }
 
-@Test
-void aDayWaitsLongerWhileTheBackfillContinuesInOthers() {
+  @Test
+  void aDayWaitsLongerWhileTheBackfillContinuesInOthers() {
     StoreFixture store = createStore(1, Settings.DEFAULTS);
     DaySealer sealer = store.getStore().startSealing();
     backfillDay(store, DAY_START_MS, 80);

@@ -40,7 +40,8 @@ public final class LayoutCatalog {
   private static final Logger LOGGER = LoggerFactory.getLogger(LayoutCatalog.class);
   private static final long SUMMARY_TIMEOUT_MS = 5_000;
 
-  // After a shard has sealed a day again, the rebuild waits for the next one about as long as sealing takes.
+  // After a shard has sealed a day again, the rebuild waits for the next one about as long as
+  // sealing takes.
   private static final long SEALED_ROWS_PER_POLL = 10_000_000;
   private static final long MIN_RESEAL_POLL_COUNT = 6;
 
@@ -139,7 +140,12 @@ public final class LayoutCatalog {
   public int countUnplannedDays(List<Seal> localSeals) {
     Set<Long> unplannedDays = new HashSet<>(unloadedInputsByDay.keySet());
     unplannedDays.addAll(openDays.listUnloadedDays());
-waitsByDay.forEach((day, wait) -> { if (pollCount < wait.endPoll()) { unplannedDays.add(day); } });
+    waitsByDay.forEach(
+        (day, wait) -> {
+          if (pollCount < wait.endPoll()) {
+            unplannedDays.add(day);
+          }
+        });
     for (Seal seal : localSeals) {
       if (monitor.hasMissedSeal(environment.nodeName(), seal)) {
         unplannedDays.add(seal.dayStartMs());
@@ -225,16 +231,17 @@ waitsByDay.forEach((day, wait) -> { if (pollCount < wait.endPoll()) { unplannedD
     layoutsByDay.keySet().removeIf(this::isWithoutTables);
     unloadedInputsByDay.clear();
     Map<Long, ResealWait> previousWaits = waitsByDay;
-waitsByDay = new HashMap<>();
+    waitsByDay = new HashMap<>();
     newDays
         .sealsByDay()
         .forEach(
             (day, seals) -> {
               DayLayout.Inputs inputs = createInputs(seals);
               DayLayout layout = layoutsByDay.get(day);
-if (layout != null && awaitsReseals(day, layout.getInputs(), inputs)
-&& recordWait(day, inputs, previousWaits.get(day))) {
-return;
+              if (layout != null
+                  && awaitsReseals(day, layout.getInputs(), inputs)
+                  && recordWait(day, inputs, previousWaits.get(day))) {
+                return;
               }
               if (!isWithoutTables(day) && (layout == null || !layout.getInputs().equals(inputs))) {
                 unloadedInputsByDay.put(day, inputs);
@@ -259,15 +266,24 @@ return;
   }
 
   /** Returns whether the day still waits. */
-private boolean recordWait(long dayStartMs, DayLayout.Inputs inputs, @Nullable ResealWait previous) {
-long rowCount = inputs.sealsByShard().values().stream().mapToLong(seal -> seal.digest().rowCount()).max().orElse(0);
-ResealWait wait = previous != null && previous.inputs().equals(inputs) ? previous
-: new ResealWait(inputs, pollCount + Math.max(MIN_RESEAL_POLL_COUNT, rowCount / SEALED_ROWS_PER_POLL));
-waitsByDay.put(dayStartMs, wait);
-return pollCount < wait.endPoll();
-}
+  private boolean recordWait(
+      long dayStartMs, DayLayout.Inputs inputs, @Nullable ResealWait previous) {
+    long rowCount =
+        inputs.sealsByShard().values().stream()
+            .mapToLong(seal -> seal.digest().rowCount())
+            .max()
+            .orElse(0);
+    ResealWait wait =
+        previous != null && previous.inputs().equals(inputs)
+            ? previous
+            : new ResealWait(
+                inputs,
+                pollCount + Math.max(MIN_RESEAL_POLL_COUNT, rowCount / SEALED_ROWS_PER_POLL));
+    waitsByDay.put(dayStartMs, wait);
+    return pollCount < wait.endPoll();
+  }
 
-private DayLayout.Inputs createInputs(SortedMap<Integer, Seal> sealsByShard) {
+  private DayLayout.Inputs createInputs(SortedMap<Integer, Seal> sealsByShard) {
     Settings settings = environment.settings();
     return new DayLayout.Inputs(
         sealsByShard,

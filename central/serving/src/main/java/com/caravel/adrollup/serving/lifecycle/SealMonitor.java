@@ -137,15 +137,20 @@ final class SealMonitor {
       result
           .openDaysByShard()
           .put(shard.id(), replicas.stream().map(ReplicaDays::openDays).toList());
-      Map<Long, Seal> seals = new HashMap<>(electSeals(replicas.stream().flatMap(replica -> replica.seals().stream())));
-// The peers cannot adopt a seal whose day has grown meanwhile, and nothing could verify its tables.
-Map<Seal, Long> votesBySeal = replicas.stream().flatMap(replica -> replica.seals().stream()).collect(Collectors.groupingBy(seal -> seal, Collectors.counting()));
-for (Seal seal : List.copyOf(seals.values())) {
-if (votesBySeal.getOrDefault(seal, 0L) < Math.min(2, replicas.size())) {
-seals.remove(seal.dayStartMs());
-result.pendingDays().add(seal.dayStartMs());
-}
-}
+      Map<Long, Seal> seals =
+          new HashMap<>(electSeals(replicas.stream().flatMap(replica -> replica.seals().stream())));
+      // The peers cannot adopt a seal whose day has grown meanwhile, and nothing could verify its
+      // tables.
+      Map<Seal, Long> votesBySeal =
+          replicas.stream()
+              .flatMap(replica -> replica.seals().stream())
+              .collect(Collectors.groupingBy(seal -> seal, Collectors.counting()));
+      for (Seal seal : List.copyOf(seals.values())) {
+        if (votesBySeal.getOrDefault(seal, 0L) < Math.min(2, replicas.size())) {
+          seals.remove(seal.dayStartMs());
+          result.pendingDays().add(seal.dayStartMs());
+        }
+      }
       seals.forEach(
           (day, seal) ->
               result.sealsByDay().computeIfAbsent(day, _ -> new TreeMap<>()).put(shard.id(), seal));

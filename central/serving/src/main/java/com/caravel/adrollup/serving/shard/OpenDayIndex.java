@@ -125,7 +125,8 @@ final class OpenDayIndex {
     long settledMs = findSettledMs(snapshot, grid);
     long nowMs = environment.clock().getWallTimeMs();
     EventLoop loop = environment.loop();
-    return loop.offload(WorkerPool.QUERY, () -> selectCutoffs(snapshot, previous, grid, settledMs, nowMs))
+    return loop.offload(
+            WorkerPool.QUERY, () -> selectCutoffs(snapshot, previous, grid, settledMs, nowMs))
         .whenComplete((_, _) -> snapshot.close())
         .thenCompose(
             cutoffsByDay ->
@@ -156,7 +157,9 @@ final class OpenDayIndex {
         long cutoffMs = Math.min(settledMs, grid.getFinalCutoffMs(dayStartMs));
         cutoffsByDay.put(
             dayStartMs,
-            cutoffMs > getDay(previous.daysByStart, dayStartMs).latestCutoffMs() && snapshot.getSavedRows().hasUnflushedBodies(null, dayStartMs, cutoffMs) ? SavedRange.START_MS
+            cutoffMs > getDay(previous.daysByStart, dayStartMs).latestCutoffMs()
+                    && snapshot.getSavedRows().hasUnflushedBodies(null, dayStartMs, cutoffMs)
+                ? SavedRange.START_MS
                 : cutoffMs);
       }
     }

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.serving.shard;
 
-import com.caravel.adrollup.store.SealedRows;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.report.RangeSource;
 import com.caravel.adrollup.query.session.DayStripe;
@@ -9,6 +8,7 @@ import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.SavedRows;
 import com.caravel.adrollup.store.ScanSource;
+import com.caravel.adrollup.store.SealedRows;
 import com.caravel.adrollup.store.StoreSnapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +58,7 @@ public record UncoveredRows(
     List<ScanSource> signedRows = new ArrayList<>();
     List<ScanSource> addedRows = new ArrayList<>();
     SealedRows sealedRows = snapshot.getSealedRows();
-for (TableSpan span : spans) {
+    for (TableSpan span : spans) {
       TimeRange times = span.clipRange(range);
       if (stripe.listRanges(times.fromMs(), times.toMs()).isEmpty()) {
         continue;
@@ -77,23 +77,22 @@ for (TableSpan span : spans) {
               new RangeSource(rows.selectSupersededBodies(span.cutoffMs()), List.of(times)));
         }
       } else if (span.hasCutoff()) {
-signedRows.add(new RangeSource(sealedRows.selectResealedRows(), List.of(times)));
-changedDays.add(day);
-unsealedRanges.add(times);
-} else if (sealedRows.mayHaveUnsealedRows(day, day + TableKey.DAY_MS)) {
-if (sealedRows.mayRetractSealedRows(day)) {
-changedDays.add(day);
-unsealedRanges.add(times);
-} else {
-addedRows.add(new RangeSource(sealedRows.selectUnsealedRows(), List.of(times)));
-}
-}
+        signedRows.add(new RangeSource(sealedRows.selectResealedRows(), List.of(times)));
+        changedDays.add(day);
+        unsealedRanges.add(times);
+      } else if (sealedRows.mayHaveUnsealedRows(day, day + TableKey.DAY_MS)) {
+        if (sealedRows.mayRetractSealedRows(day)) {
+          changedDays.add(day);
+          unsealedRanges.add(times);
+        } else {
+          addedRows.add(new RangeSource(sealedRows.selectUnsealedRows(), List.of(times)));
+        }
+      }
     }
     if (!unsealedRanges.isEmpty()) {
       signedRows.add(
           new RangeSource(
-              sealedRows.selectUnsealedRows(),
-              RangeSource.joinRanges(unsealedRanges.stream())));
+              sealedRows.selectUnsealedRows(), RangeSource.joinRanges(unsealedRanges.stream())));
     }
     return new UncoveredRows(
         DigestMap.of(digestsByDay),

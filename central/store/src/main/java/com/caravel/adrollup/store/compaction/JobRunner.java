@@ -1,6 +1,5 @@
 package com.caravel.adrollup.store.compaction;
 
-import com.caravel.adrollup.store.segment.SavedTimeIndex;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ReadBuffers;
@@ -17,6 +16,7 @@ import com.caravel.adrollup.store.rollup.RollupWriter;
 import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;
+import com.caravel.adrollup.store.segment.SavedTimeIndex;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.segment.SegmentBoundaries;
 import com.caravel.adrollup.store.segment.TableScan;
@@ -63,9 +63,11 @@ public record JobRunner(
   private List<Partition> mergeSegments(CompactionJob job, PartitionWriter writer)
       throws IOException {
     List<Segment> inputs = Partition.listSegments(job.inputs());
-List<Segment> outputs = writeMergedSegments(inputs, policy.maxSegmentRows(), writer);
-SavedTimeIndex.prepareOutputs(inputs, outputs);
-return createOutputs(job.inputs().getFirst(), outputs,
+    List<Segment> outputs = writeMergedSegments(inputs, policy.maxSegmentRows(), writer);
+    SavedTimeIndex.prepareOutputs(inputs, outputs);
+    return createOutputs(
+        job.inputs().getFirst(),
+        outputs,
         job.kind() == CompactionJob.Kind.MERGE_SEGMENTS,
         job.inputs().stream().allMatch(this::keepsEvents)
             ? policy.selectSummedInputs(job.inputs())

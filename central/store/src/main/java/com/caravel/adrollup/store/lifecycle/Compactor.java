@@ -50,8 +50,8 @@ final class Compactor {
    */
   private static final double MIN_BACKFILL_GROWTH = 1.0 / 8;
 
-/** The same for a day that is no larger than a merge, and so is sealed in seconds. */
-private static final double MIN_SMALL_DAY_GROWTH = 1.0 / 256;
+  /** The same for a day that is no larger than a merge, and so is sealed in seconds. */
+  private static final double MIN_SMALL_DAY_GROWTH = 1.0 / 256;
 
   /**
    * While a backfill continues, a day that it has doubled is sealed after this share of a stability
@@ -418,15 +418,19 @@ private static final double MIN_SMALL_DAY_GROWTH = 1.0 / 256;
    */
   private boolean isBackfillComplete(long dayStartMs, DayAge age) {
     double growth = computeGrowth(dayStartMs);
-    return (growth >= getMinBackfillGrowth(dayStartMs) && state.getMonotonicMs() >= backfillIdleTimeMs)
+    return (growth >= getMinBackfillGrowth(dayStartMs)
+            && state.getMonotonicMs() >= backfillIdleTimeMs)
         || (growth >= 1 && age.stablePeriodCount() >= BACKFILL_PERIOD_COUNT);
   }
 
   private double getMinBackfillGrowth(long dayStartMs) {
-return Partition.countRows(selector.listSealable(dayStartMs)) <= state.getLimits().compactionPolicy().maxSegmentRows() ? MIN_SMALL_DAY_GROWTH : MIN_BACKFILL_GROWTH;
-}
+    return Partition.countRows(selector.listSealable(dayStartMs))
+            <= state.getLimits().compactionPolicy().maxSegmentRows()
+        ? MIN_SMALL_DAY_GROWTH
+        : MIN_BACKFILL_GROWTH;
+  }
 
-/** Returns the ratio of the day's unsealed rows to its sealed ones. */
+  /** Returns the ratio of the day's unsealed rows to its sealed ones. */
   private double computeGrowth(long dayStartMs) {
     List<Partition> day = selector.listSealable(dayStartMs);
     long sealedRowCount = Partition.countRows(day.stream().filter(Partition::isSealed).toList());

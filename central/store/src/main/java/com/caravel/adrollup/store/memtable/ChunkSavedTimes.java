@@ -10,7 +10,7 @@ import java.util.Arrays;
 final class ChunkSavedTimes {
   private long[] minTimesMs = new long[0];
   private int knownCount;
-private long overallMinTimeMs = Long.MAX_VALUE;
+  private long overallMinTimeMs = Long.MAX_VALUE;
 
   /** Returns an array whose first {@code chunkCount} elements are those of {@code chunks}. */
   synchronized long[] getMinTimesMs(RowBuffer[] chunks, int chunkCount) {
@@ -24,14 +24,17 @@ private long overallMinTimeMs = Long.MAX_VALUE;
         minTimeMs = Math.min(minTimeMs, rows.getSavedAtMs(row));
       }
       minTimesMs[knownCount] = minTimeMs;
-overallMinTimeMs = Math.min(overallMinTimeMs, minTimeMs);
+      overallMinTimeMs = Math.min(overallMinTimeMs, minTimeMs);
     }
     return minTimesMs;
   }
 
-/** Returns false only if none of the first {@code chunkCount} chunks has a row saved before {@code cutoffMs}. */
-synchronized boolean mayHaveEarlierRows(RowBuffer[] chunks, int chunkCount, long cutoffMs) {
-var _ = getMinTimesMs(chunks, chunkCount);
-return overallMinTimeMs < cutoffMs;
-}
+  /**
+   * Returns false only if none of the first {@code chunkCount} chunks has a row saved before {@code
+   * cutoffMs}.
+   */
+  synchronized boolean mayHaveEarlierRows(RowBuffer[] chunks, int chunkCount, long cutoffMs) {
+    var _ = getMinTimesMs(chunks, chunkCount);
+    return overallMinTimeMs < cutoffMs;
+  }
 }

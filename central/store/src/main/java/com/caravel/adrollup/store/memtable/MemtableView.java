@@ -143,9 +143,9 @@ public final class MemtableView {
    */
   public long computeChecksum(@Nullable Long advertiser, long fromMs, long toMs, long cutoffMs) {
     if (!mayHaveEarlierRows(cutoffMs)) {
-return 0;
-}
-long[] sum = {0};
+      return 0;
+    }
+    long[] sum = {0};
     for (int sectionId : findSections(advertiser, fromMs, toMs)) {
       visitEarlierRows(
           sectionId,
@@ -192,16 +192,18 @@ long[] sum = {0};
   }
 
   private boolean mayHaveEarlierRows(long cutoffMs) {
-return memtable.getSavedTimes().mayHaveEarlierRows(chunks, totals.chunkCount(), cutoffMs);
-}
+    return memtable.getSavedTimes().mayHaveEarlierRows(chunks, totals.chunkCount(), cutoffMs);
+  }
 
-private interface RowVisitor {
+  private interface RowVisitor {
     void visitRow(int reference, RowBuffer chunk, int chunkRow);
   }
 
   private void visitEarlierRows(
       int sectionId, long fromMs, long toMs, long cutoffMs, RowVisitor visitor) {
-    if (sections.countRows(sectionId) == 0 || !mayHaveEarlierRows(cutoffMs)) { return; }
+    if (sections.countRows(sectionId) == 0 || !mayHaveEarlierRows(cutoffMs)) {
+      return;
+    }
     long[] minTimesMs = memtable.getSavedTimes().getMinTimesMs(chunks, totals.chunkCount());
     sections.forEachRun(
         sectionId,

@@ -74,16 +74,26 @@ final class ViewSealedRows implements SealedRows {
         || view.listMemtables().stream().anyMatch(memtable -> memtable.overlapsRange(fromMs, toMs));
   }
 
-  /** A body that displaces a winner is flushed with that winner's superseded copy, which no merge drops. */
-@Override
-public boolean mayRetractSealedRows(long dayStartMs) {
-return view.listMemtables().stream().anyMatch(memtable -> memtable.overlapsRange(dayStartMs, Grain.DAY.getCellEnd(dayStartMs)))
-|| view.version().getDay(dayStartMs).stream().filter(partition -> !belongsToSeal(partition))
-.anyMatch(partition -> partition.isSealed() || partition.segments().stream().anyMatch(segment -> segment.getSavedTimeIndex().hasSupersededRows()));
-}
+  /**
+   * A body that displaces a winner is flushed with that winner's superseded copy, which no merge
+   * drops.
+   */
+  @Override
+  public boolean mayRetractSealedRows(long dayStartMs) {
+    return view.listMemtables().stream()
+            .anyMatch(
+                memtable -> memtable.overlapsRange(dayStartMs, Grain.DAY.getCellEnd(dayStartMs)))
+        || view.version().getDay(dayStartMs).stream()
+            .filter(partition -> !belongsToSeal(partition))
+            .anyMatch(
+                partition ->
+                    partition.isSealed()
+                        || partition.segments().stream()
+                            .anyMatch(segment -> segment.getSavedTimeIndex().hasSupersededRows()));
+  }
 
-@Override
-public long countUnsealedRows(long dayStartMs) {
+  @Override
+  public long countUnsealedRows(long dayStartMs) {
     return Partition.countRows(
         view.version().getDay(dayStartMs).stream()
             .filter(partition -> !belongsToSeal(partition))

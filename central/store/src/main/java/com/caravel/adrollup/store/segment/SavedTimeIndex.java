@@ -1,6 +1,5 @@
 package com.caravel.adrollup.store.segment;
 
-import java.util.List;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.SavedRange;
@@ -12,6 +11,7 @@ import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.row.SortedRows;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,7 @@ public final class SavedTimeIndex {
   /** Reports use the last few cutoffs, and an export two more. */
   private static final int MAX_DIVISION_COUNT = 6;
 
-private static final int RECENT_CUTOFF_COUNT = 3;
+  private static final int RECENT_CUTOFF_COUNT = 3;
 
   /**
    * Takes one row, which is at {@code row} in {@code block} and at {@code position} in a selection.
@@ -41,10 +41,13 @@ private static final int RECENT_CUTOFF_COUNT = 3;
   /** From the least recently used. Guarded by this index. */
   private final SequencedMap<Long, Division> divisionsByCutoff = new LinkedHashMap<>();
 
-  /** Those of the last checksums, newest first. Concurrent updates may lose one, which costs only time. */
-private volatile List<Long> recentCutoffsMs = List.of();
+  /**
+   * Those of the last checksums, newest first. Concurrent updates may lose one, which costs only
+   * time.
+   */
+  private volatile List<Long> recentCutoffsMs = List.of();
 
-private @Nullable BitSet supersededVoids;
+  private @Nullable BitSet supersededVoids;
 
   SavedTimeIndex(Segment segment) {
     this.segment = segment;
@@ -81,14 +84,25 @@ private @Nullable BitSet supersededVoids;
     }
   }
 
-  /** Divides the {@code outputs} of a merge at the cutoffs in use on its {@code inputs}, so that no report waits for that. */
-public static void prepareOutputs(List<Segment> inputs, List<Segment> outputs) {
-for (long cutoffMs : inputs.stream().flatMap(input -> input.getSavedTimeIndex().recentCutoffsMs.stream()).distinct().sorted().toList()) {
-outputs.forEach(output -> { var _ = output.getSavedTimeIndex().computeChecksum(cutoffMs); });
-}
-}
+  /**
+   * Divides the {@code outputs} of a merge at the cutoffs in use on its {@code inputs}, so that no
+   * report waits for that.
+   */
+  public static void prepareOutputs(List<Segment> inputs, List<Segment> outputs) {
+    for (long cutoffMs :
+        inputs.stream()
+            .flatMap(input -> input.getSavedTimeIndex().recentCutoffsMs.stream())
+            .distinct()
+            .sorted()
+            .toList()) {
+      outputs.forEach(
+          output -> {
+            var _ = output.getSavedTimeIndex().computeChecksum(cutoffMs);
+          });
+    }
+  }
 
-public boolean hasEarlierRows(long cutoffMs) {
+  public boolean hasEarlierRows(long cutoffMs) {
     return metadata.minSavedAtMs() < cutoffMs;
   }
 
@@ -138,9 +152,12 @@ public boolean hasEarlierRows(long cutoffMs) {
 
   /** Returns the signed sum of the terms of the rows that were saved before {@code cutoffMs}. */
   public long computeChecksum(long cutoffMs) {
-if (!recentCutoffsMs.contains(cutoffMs)) {
-recentCutoffsMs = Stream.concat(Stream.of(cutoffMs), recentCutoffsMs.stream()).limit(RECENT_CUTOFF_COUNT).toList();
-}
+    if (!recentCutoffsMs.contains(cutoffMs)) {
+      recentCutoffsMs =
+          Stream.concat(Stream.of(cutoffMs), recentCutoffsMs.stream())
+              .limit(RECENT_CUTOFF_COUNT)
+              .toList();
+    }
     if (!hasEarlierRows(cutoffMs)) {
       return 0;
     }
