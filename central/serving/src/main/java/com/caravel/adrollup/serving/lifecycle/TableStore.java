@@ -130,6 +130,11 @@ public final class TableStore {
         .map(TableChain::listTables);
   }
 
+  /** Returns the table that a newer one of {@code key} has replaced, while it is kept. */
+  public @Nullable StoredTable findReplaced(TableKey key) {
+    return replacedByKey.get(key);
+  }
+
   public List<StoredTable> listVerifiedTables() {
     return List.copyOf(verifiedByKey.values());
   }

@@ -41,7 +41,11 @@ final class ConfirmOperation extends ShardOperation<ConfirmOperation.Parameters,
       List<List<TableSpan>> spansByLayer,
       int maxDeltaRowCount,
       int keyCount,
-      GroupSelection selection) {}
+      GroupSelection selection) {
+    Parameters withSpans(List<List<TableSpan>> newSpansByLayer) {
+      return new Parameters(newSpansByLayer, maxDeltaRowCount, keyCount, selection);
+    }
+  }
 
   private final ShardEngine engine;
   private final GroupOperation groupOperation;

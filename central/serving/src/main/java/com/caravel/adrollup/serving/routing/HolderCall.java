@@ -196,10 +196,7 @@ final class HolderCall {
       output.completeExceptionally(route.restartReport(reason));
     } else {
       output.completeExceptionally(
-          route.rejectDays(
-              TablePlan.getAdvertiser(round.request().query()),
-              round.request().parameters().spans(),
-              unconfirmedDays));
+          route.rejectDays(round.request().query(), unconfirmedDays));
     }
   }
 

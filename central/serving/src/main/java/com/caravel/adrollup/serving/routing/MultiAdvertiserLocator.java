@@ -9,9 +9,7 @@ import com.caravel.adrollup.serving.placement.ServingSettings;
 import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.serving.routing.TableProtocol.DigestRequest;
 import com.caravel.adrollup.serving.shard.DigestMap;
-import com.caravel.adrollup.serving.shard.TableSpan;
 import com.caravel.adrollup.store.RowDigest;
-import com.caravel.adrollup.store.SavedRange;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
@@ -91,10 +89,9 @@ final class MultiAdvertiserLocator {
   }
 
   private void addDay(long dayStartMs, DayLayout layout) {
-    TableSpan span = new TableSpan(dayStartMs, SavedRange.SEALED_CUTOFF_MS);
     RowDigest sealDigest = layout.sumSealDigests();
     if (route.exclusions().days.contains(dayStartMs)
-        || route.context().state().wasUnconfirmed(TableSlot.ALL_ADVERTISERS, span)
+        || route.context().state().wasUnconfirmed(dayStartMs)
         || sealDigest.rowCount() / MIN_ROW_FACTOR
             < route.context().environment().settings().get(ServingSettings.MIN_DAY_ROWS)) {
       return;

@@ -97,7 +97,7 @@ final class MultiAdvertiserPlan {
         day ->
             shards.sum.digests().digestsByDay().getDigest(day).equals(sealDigestsByDay.get(day)));
     if (!changedDays.isEmpty()) {
-      throw route.rejectDays(TableSlot.ALL_ADVERTISERS, spans, changedDays);
+      throw route.rejectDays(query, changedDays);
     }
     long rowCount = tableParts.stream().mapToLong(PartialResult::getRowCount).sum();
     if (rowCount > route.context().getLimits().maxRoundRowCount()

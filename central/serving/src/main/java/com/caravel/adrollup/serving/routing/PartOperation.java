@@ -34,7 +34,11 @@ final class PartOperation extends ShardOperation<PartOperation.Parameters, Sourc
   record Parameters(
       List<List<TableSpan>> spansByLayer,
       GroupSelection selection,
-      @Nullable Partitioner partitioner) {}
+      @Nullable Partitioner partitioner) {
+    Parameters withSpans(List<List<TableSpan>> newSpansByLayer) {
+      return new Parameters(newSpansByLayer, selection, partitioner);
+    }
+  }
 
   private final ShardEngine engine;
   private final GroupOperation groupOperation;

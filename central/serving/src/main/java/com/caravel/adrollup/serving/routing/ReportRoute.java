@@ -1,12 +1,11 @@
 package com.caravel.adrollup.serving.routing;
 
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.session.ClusterSession;
 import com.caravel.adrollup.query.session.SessionErrors;
-import com.caravel.adrollup.serving.shard.TableSpan;
 import com.caravel.adrollup.transport.Futures;
 import java.util.Collection;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -36,12 +35,11 @@ record ReportRoute(RoutingContext context, ClusterSession session, Exclusions ex
     return restart;
   }
 
-  /** Returns the error that starts the report again without the spans of {@code days}. */
-  ServiceException rejectDays(long advertiser, List<TableSpan> spans, Collection<Long> days) {
-    for (TableSpan span : spans) {
-      if (days.contains(span.dayStartMs())) {
-        context.state().recordUnconfirmed(advertiser, span);
-      }
+  /** Returns the error that starts the report again, because the digests of {@code days} differ. */
+  ServiceException rejectDays(ReportQuery query, Collection<Long> days) {
+    context.state().recordMismatch();
+    if (query.advertiser() == null) {
+      days.forEach(context.state()::recordUnconfirmed);
     }
     return restartReport("the shards did not confirm the tables of days=" + days);
   }

@@ -14,6 +14,7 @@ record RoutingContext(
     RoutingState state,
     TableDirectory directory,
     ChunkStore chunks,
+    DigestOperation digestOperation,
     ConfirmOperation confirmOperation,
     PartOperation partOperation) {
   private static final int MAX_DELTA_ROW_COUNT = 250_000;

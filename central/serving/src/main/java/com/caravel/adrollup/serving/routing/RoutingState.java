@@ -1,6 +1,5 @@
 package com.caravel.adrollup.serving.routing;
 
-import com.caravel.adrollup.serving.shard.TableSpan;
 import com.caravel.adrollup.transport.Clock;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -12,17 +11,18 @@ import java.util.SequencedMap;
 final class RoutingState {
   private static final long MEMORY_MS = 5_000;
 
-  /** A table's claim that the shards did not confirm. */
-  private record Claim(long advertiser, TableSpan span) {}
+  /** Reports negotiate their tables for this long after digests have differed. */
+  private static final long MISMATCH_MEMORY_MS = 60_000;
 
   private final Clock clock;
 
   /** Each map is in ascending order of its times. */
-  private final SequencedMap<Claim, Long> failureTimesByClaim = new LinkedHashMap<>();
+  private final SequencedMap<Long, Long> failureTimesByDay = new LinkedHashMap<>();
 
   private final SequencedMap<String, Long> failureTimesByNode = new LinkedHashMap<>();
 
   private long restartCount;
+  private long mismatchEndMs = Long.MIN_VALUE;
 
   RoutingState(Clock clock) {
     this.clock = clock;
@@ -37,12 +37,21 @@ final class RoutingState {
     restartCount++;
   }
 
-  void recordUnconfirmed(long advertiser, TableSpan span) {
-    failureTimesByClaim.putLast(new Claim(advertiser, span), clock.getMonotonicMs());
+  void recordMismatch() {
+    mismatchEndMs = clock.getMonotonicMs() + MISMATCH_MEMORY_MS;
   }
 
-  boolean wasUnconfirmed(long advertiser, TableSpan span) {
-    return hasRecentFailure(failureTimesByClaim, new Claim(advertiser, span));
+  boolean hasRecentMismatch() {
+    return clock.getMonotonicMs() < mismatchEndMs;
+  }
+
+  /** Records that a report of several advertisers, which does not negotiate, should skip a day. */
+  void recordUnconfirmed(long dayStartMs) {
+    failureTimesByDay.putLast(dayStartMs, clock.getMonotonicMs());
+  }
+
+  boolean wasUnconfirmed(long dayStartMs) {
+    return hasRecentFailure(failureTimesByDay, dayStartMs);
   }
 
   void recordSilence(String nodeName) {

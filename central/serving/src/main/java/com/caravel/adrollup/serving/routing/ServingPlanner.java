@@ -54,8 +54,10 @@ final class ServingPlanner implements SourcePlanner {
   /** No holder is called before every shard's snapshot has said what it leaves to the tables. */
   private CompletableFuture<Optional<GroupSources>> planAdvertiser(
       ReportQuery query, ReportRoute route) {
-    return new TableLocator(context, query, exclusions)
-        .findLayers()
+    TableLocator locator = new TableLocator(context, query, exclusions);
+    return (context.state().hasRecentMismatch()
+            ? new TableNegotiation(route, query, locator.listSearches()).findLayers()
+            : locator.findLayers())
         .thenCompose(
             layers -> {
               if (layers.isEmpty()) {

@@ -10,12 +10,14 @@ import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.serving.exchange.Partitioner;
 import com.caravel.adrollup.serving.exchange.SourceOutput;
+import com.caravel.adrollup.transport.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,9 +82,15 @@ final class ShardParts {
     ShardRequest<ConfirmOperation.Parameters> request =
         plan.createFirstRequest(
             context.getLimits(), context.getMaxDeltaRowCount(), route.session().getShardCount());
-    return route
-        .session()
-        .callAllTargets(context.confirmOperation(), request)
+    IntFunction<ShardRequest<ConfirmOperation.Parameters>> requests =
+        target ->
+            plan.hasRevertedTargets()
+                ? new ShardRequest<>(request.query(), request.parameters().withSpans(plan.listSpansByLayer(target)))
+                : request;
+    return Futures.collectAll(
+            IntStream.range(0, route.session().getTargetCount())
+                .mapToObj(target -> route.session().callTarget(target, context.confirmOperation(), requests.apply(target)))
+                .toList())
         .thenCompose(
             confirmations -> {
               checkConfirmations(route, plan, confirmations);
@@ -153,9 +161,15 @@ final class ShardParts {
 
   private CompletableFuture<SourceOutput> callTarget(
       int index, ShardRequest<PartOperation.Parameters> request) {
+    int target = keptTargets.get(index);
     return route
         .session()
-        .callTarget(keptTargets.get(index), route.context().partOperation(), request);
+        .callTarget(
+            target,
+            route.context().partOperation(),
+            plan.hasRevertedTargets()
+                ? new ShardRequest<>(request.query(), request.parameters().withSpans(plan.listSpansByLayer(target)))
+                : request);
   }
 
   private static void checkConfirmations(
@@ -169,10 +183,7 @@ final class ShardParts {
       }
     }
     if (!unconfirmedDays.isEmpty()) {
-      throw route.rejectDays(
-          TablePlan.getAdvertiser(plan.query),
-          plan.listSpansByLayer().stream().flatMap(List::stream).toList(),
-          unconfirmedDays);
+      throw route.rejectDays(plan.query, unconfirmedDays);
     }
     if (!overflowedDays.isEmpty()) {
       route.exclusions().days.addAll(overflowedDays);

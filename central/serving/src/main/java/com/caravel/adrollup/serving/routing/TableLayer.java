@@ -6,19 +6,64 @@ import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.serving.exchange.Partitioner;
 import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.serving.shard.TableSpan;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 
 /**
  * The days of a query that one set of slots answers: a bucket, or the partitions of one count.
  *
  * @param holdings the slots that can have events of the query, in the order of partitions
  * @param spans ascending
+ * @param revertedTargetsByDay the session's targets whose previous seal is in a day's tables
  */
-record TableLayer(List<Holding> holdings, List<TableSpan> spans) {
+record TableLayer(List<Holding> holdings, List<TableSpan> spans, Map<Long, BitSet> revertedTargetsByDay) {
   /** A slot, and the nodes that should answer for it, best first. */
   record Holding(TableSlot slot, List<String> nodeNames) {}
+
+  TableLayer(List<Holding> holdings, List<TableSpan> spans) {
+    this(holdings, spans, Map.of());
+  }
+
+  /** Returns the layers that keep a day. One that two have goes to the later cutoff. */
+  static List<TableLayer> selectLatestSpans(List<TableLayer> layers) {
+    Map<Long, TableSpan> spansByDay = new HashMap<>();
+    for (TableLayer layer : layers) {
+      for (TableSpan span : layer.spans()) {
+        spansByDay.merge(
+            span.dayStartMs(),
+            span,
+            BinaryOperator.maxBy(Comparator.comparingLong(TableSpan::cutoffMs)));
+      }
+    }
+    List<TableLayer> disjoint = new ArrayList<>();
+    for (TableLayer layer : layers) {
+      List<TableSpan> spans = new ArrayList<>(layer.spans());
+      spans.removeIf(span -> !spansByDay.remove(span.dayStartMs(), span));
+      if (!spans.isEmpty()) {
+        disjoint.add(new TableLayer(layer.holdings(), spans, layer.revertedTargetsByDay()));
+      }
+    }
+    return disjoint;
+  }
+
+  /** Returns the spans as the session's target at {@code targetIndex} must read them. */
+  List<TableSpan> listTargetSpans(int targetIndex) {
+    return spans.stream()
+        .map(
+            span -> {
+              BitSet reverted = revertedTargetsByDay.get(span.dayStartMs());
+              return reverted != null && reverted.get(targetIndex)
+                  ? new TableSpan(span.dayStartMs(), TableSpan.PREVIOUS_SEAL_CUTOFF_MS)
+                  : span;
+            })
+        .toList();
+  }
 
   boolean isPartitioned() {
     return holdings.size() > 1;

@@ -13,7 +13,6 @@ import com.caravel.adrollup.serving.table.TablePartition;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +23,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.BinaryOperator;
 
 /**
  * Finds the tables for one query in the {@link TableDirectory}. It waits for a lookup only if no
@@ -38,7 +36,7 @@ final class TableLocator {
   private static final long INCOMPLETE_REFRESH_AGE_MS = 250;
 
   /** The holders of {@code slot}, best first, and the days that its layer should have. */
-  private record Search(TableSlot slot, List<String> holders, SortedSet<Long> days) {}
+  record Search(TableSlot slot, List<String> holders, SortedSet<Long> days) {}
 
   private final RoutingContext context;
   private final ReportQuery query;
@@ -69,6 +67,11 @@ final class TableLocator {
                 selectSlots(slots).stream()
                     .map(slot -> new Search(slot, ranker.rankHolders(slot), days))
                     .toList()));
+  }
+
+  /** Returns each layer's slots, with their holders and days. */
+  List<List<Search>> listSearches() {
+    return searchesByLayer;
   }
 
   /** Returns the layers that have days, no two the same one. It never fails. */
@@ -116,7 +119,7 @@ final class TableLocator {
     var _ =
         CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
             .whenComplete((_, _) -> located.complete(true));
-    return located.thenApply(_ -> createLayers());
+    return located.thenApply(_ -> TableLayer.selectLatestSpans(searchesByLayer.stream().map(this::createLayer).toList()));
   }
 
   /** Returns the partitions that the filter's list of their dimension's values allows. */
@@ -162,29 +165,6 @@ final class TableLocator {
     return count;
   }
 
-  /** A day that two layers have goes to the one with the later cutoff. */
-  private List<TableLayer> createLayers() {
-    List<TableLayer> layers = searchesByLayer.stream().map(this::createLayer).toList();
-    Map<Long, TableSpan> spansByDay = new HashMap<>();
-    for (TableLayer layer : layers) {
-      for (TableSpan span : layer.spans()) {
-        spansByDay.merge(
-            span.dayStartMs(),
-            span,
-            BinaryOperator.maxBy(Comparator.comparingLong(TableSpan::cutoffMs)));
-      }
-    }
-    List<TableLayer> disjoint = new ArrayList<>();
-    for (TableLayer layer : layers) {
-      List<TableSpan> spans = new ArrayList<>(layer.spans());
-      spans.removeIf(span -> !spansByDay.remove(span.dayStartMs(), span));
-      if (!spans.isEmpty()) {
-        disjoint.add(new TableLayer(layer.holdings(), spans));
-      }
-    }
-    return disjoint;
-  }
-
   /** Takes each day's latest span that every slot has on its holder with the most days. */
   private TableLayer createLayer(List<Search> searches) {
     List<Holding> holdings = new ArrayList<>();
@@ -210,10 +190,6 @@ final class TableLocator {
       List<TableSpan> common =
           new ArrayList<>(entries.getFirst().spansByDay().getOrDefault(day, List.of()));
       entries.forEach(entry -> common.retainAll(entry.spansByDay().getOrDefault(day, List.of())));
-      if (!common.isEmpty() && !common.getLast().hasCutoff()) {
-        common.add(common.size() - 1, new TableSpan(day, TableSpan.PREVIOUS_SEAL_CUTOFF_MS));
-      }
-      common.removeIf(span -> context.state().wasUnconfirmed(advertiser, span));
       if (!common.isEmpty()) {
         spans.add(common.getLast());
       }

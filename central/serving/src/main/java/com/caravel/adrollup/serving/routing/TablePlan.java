@@ -68,6 +68,15 @@ final class TablePlan {
     return subquery.changeQuery(builder -> builder.metrics(List.copyOf(sums)));
   }
 
+  /** Returns whether some targets must read other spans than {@link #listSpansByLayer()}. */
+  boolean hasRevertedTargets() {
+    return layers.stream().anyMatch(layer -> !layer.revertedTargetsByDay().isEmpty());
+  }
+
+  List<List<TableSpan>> listSpansByLayer(int targetIndex) {
+    return layers.stream().map(layer -> layer.listTargetSpans(targetIndex)).toList();
+  }
+
   List<List<TableSpan>> listSpansByLayer() {
     return layers.stream().map(TableLayer::spans).toList();
   }

@@ -7,6 +7,7 @@ import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.serving.exchange.Chunk;
 import com.caravel.adrollup.serving.exchange.Partitioner;
 import com.caravel.adrollup.serving.exchange.SourceOutput;
+import com.caravel.adrollup.serving.lifecycle.DayCoverage;
 import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.serving.shard.DigestMap;
 import com.caravel.adrollup.serving.shard.Frames;
@@ -28,6 +29,8 @@ final class TableProtocol {
   static final Endpoint<LookupRequest, LookupResponse> LOOKUP =
       new Endpoint<>("serving.look_up", LookupRequest.class, LookupResponse.class, Access.CENTRAL);
 
+  static final Endpoint<CoverageRequest, CoverageResponse> LIST_COVERAGES =
+      new Endpoint<>("serving.list_coverages", CoverageRequest.class, CoverageResponse.class, Access.CENTRAL);
   static final Endpoint<DigestRequest, DigestResponse> SUM_DIGESTS =
       new Endpoint<>(
           "serving.sum_digests", DigestRequest.class, DigestResponse.class, Access.CENTRAL);
@@ -69,6 +72,13 @@ final class TableProtocol {
 
   /** Has the digests of each of the request's slots, by day. */
   record DigestResponse(List<DigestMap> digestsBySlot) {}
+
+  /** Asks what the tables of {@code slots} that have {@code dimensions}, by field name, stand for. */
+  record CoverageRequest(
+      long advertiser, TimeRange range, List<String> dimensions, List<TableSlot> slots) {}
+
+  /** Has the coverages of each of the request's slots. A day's later ones are the newer. */
+  record CoverageResponse(List<List<DayCoverage>> coveragesBySlot) {}
 
   record ScanId(long value) {}
 

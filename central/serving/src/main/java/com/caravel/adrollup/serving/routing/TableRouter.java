@@ -35,7 +35,7 @@ public final class TableRouter {
             state,
             new TableDirectory(environment, state),
             chunks,
-            new ConfirmOperation(queries, index),
+            new DigestOperation(queries, index), new ConfirmOperation(queries, index),
             new PartOperation(queries, index, chunks));
     chunks.registerEndpoints();
     this.store = store;
@@ -48,6 +48,7 @@ public final class TableRouter {
         new TablePreparer(environment.loop(), store, engine::prepareTables)::addTable);
     server = new TableServer(queries, store, scanner, chunks);
     server.registerEndpoints();
+    queries.registerOperation(context.digestOperation());
     queries.registerOperation(context.confirmOperation());
     queries.registerOperation(context.partOperation());
     queries.setServingPlannerFactory(() -> new ServingPlanner(context));

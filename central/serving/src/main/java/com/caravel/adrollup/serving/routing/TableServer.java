@@ -5,7 +5,6 @@ import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.JobControl;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.engine.schedule.Priority;
-import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.query.QueryService;
@@ -17,15 +16,12 @@ import com.caravel.adrollup.serving.lifecycle.StoredTable;
 import com.caravel.adrollup.serving.lifecycle.TableStore;
 import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.serving.placement.TableSlot;
-import com.caravel.adrollup.serving.routing.TableProtocol.LookupRequest;
-import com.caravel.adrollup.serving.routing.TableProtocol.LookupResponse;
 import com.caravel.adrollup.serving.routing.TableProtocol.ScanId;
 import com.caravel.adrollup.serving.routing.TableProtocol.ScanParameters;
 import com.caravel.adrollup.serving.routing.TableProtocol.ScanResponse;
 import com.caravel.adrollup.serving.routing.TableProtocol.ScanState;
 import com.caravel.adrollup.serving.routing.TableProtocol.TableScan;
 import com.caravel.adrollup.serving.scan.TableScanner;
-import com.caravel.adrollup.serving.shard.DigestMap;
 import com.caravel.adrollup.serving.shard.TableSpan;
 import com.caravel.adrollup.serving.table.CorruptTableException;
 import com.caravel.adrollup.store.RowDigest;
@@ -44,8 +40,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,13 +78,7 @@ final class TableServer {
 
   void registerEndpoints() {
     Rpc rpc = environment.rpc();
-    rpc.register(
-        TableProtocol.LOOKUP,
-        (_, request) ->
-            CompletableFuture.completedFuture(Message.of(lookUpTables(request.body()))));
-    rpc.register(
-        TableProtocol.SUM_DIGESTS,
-        (_, request) -> CompletableFuture.completedFuture(Message.of(sumDigests(request.body()))));
+    new TableListing(environment, store).registerEndpoints();
     rpc.register(TableProtocol.SCAN, (_, request) -> serveScan(request));
     rpc.register(
         TableProtocol.PROBE,
@@ -118,45 +106,6 @@ final class TableServer {
 
   long getScanCount() {
     return scanCount;
-  }
-
-  private LookupResponse lookUpTables(LookupRequest request) {
-    environment.checkDiskNotStalled();
-    return new LookupResponse(
-        request.slots().stream().map(slot -> describeSlot(slot, request.advertiser())).toList());
-  }
-
-  private TableProtocol.DigestResponse sumDigests(TableProtocol.DigestRequest request) {
-    environment.checkDiskNotStalled();
-    List<DigestMap> digestsBySlot = new ArrayList<>();
-    for (TableSlot slot : request.slots()) {
-      SortedMap<Long, RowDigest> digestsByDay = new TreeMap<>();
-      for (StoredTable table :
-          store.listTables(slot, request.range().fromMs(), request.range().toMs())) {
-        TableKey key = table.getManifest().id().key();
-        if (key.saved().isSealed()) {
-          digestsByDay.put(key.dayStartMs(), table.getManifest().digests().sumDigests());
-        }
-      }
-      digestsBySlot.add(DigestMap.of(digestsByDay));
-    }
-    return new TableProtocol.DigestResponse(digestsBySlot);
-  }
-
-  private TableProtocol.SlotTables describeSlot(TableSlot slot, long advertiser) {
-    Map<String, List<Long>> daysByOmittedDimension = new TreeMap<>();
-    for (StoredTable table : store.listTables(slot, 0, Long.MAX_VALUE)) {
-      for (Dimension dimension : table.getManifest().omittedDimensions()) {
-        daysByOmittedDimension
-            .computeIfAbsent(dimension.getFieldName(), _ -> new ArrayList<>())
-            .add(table.getManifest().id().key().dayStartMs());
-      }
-    }
-    return new TableProtocol.SlotTables(
-        store.listCoverages(slot, advertiser, 0, Long.MAX_VALUE).stream()
-            .map(coverage -> new TableSpan(coverage.dayStartMs(), coverage.cutoffMs()))
-            .toList(),
-        daysByOmittedDimension);
   }
 
   private CompletableFuture<Message<ScanResponse>> serveScan(Message<ScanId> message) {
