@@ -175,9 +175,10 @@ public final class QueryService {
   /**
    * Runs engine jobs of an admitted {@code query} that read no snapshot, in their turn among this
    * node's tasks. Call it on the event loop, on which the future of {@code work} must complete.
+   *
+   * @param priorCostMs thread time of the same query that lowers its rank and priority
    */
-  public <T> CompletableFuture<T> runAdmittedWork(
-      ReportQuery query, Function<JobControl, CompletableFuture<T>> work) {
+  public <T> CompletableFuture<T> runAdmittedWork(ReportQuery query, long priorCostMs, Function<JobControl, CompletableFuture<T>> work) {
     SessionOptions options =
         new SessionOptions(
             query.advertiser(),
@@ -192,8 +193,9 @@ public final class QueryService {
             Striping.DISABLED);
     ShardTask<T> task = new ShardTask<>(0, true, (_, control) -> work.apply(control), () -> {});
     // The caller's cancellation stops the work, so a predicted timeout does not end it early.
-    return new SessionAdmission(environment, admission, options, _ -> {})
-        .runTask(false, true, _ -> CompletableFuture.completedFuture(task), new Cancellation());
+    SessionAdmission session = new SessionAdmission(environment, admission, options, _ -> {});
+    session.recordWork(1_000_000 * priorCostMs);
+    return session.runTask(false, true, _ -> CompletableFuture.completedFuture(task), new Cancellation());
   }
 
   /** Sets the listener for the reads of this node's replica. */

@@ -106,6 +106,23 @@ class ResealTest {
   }
 
   @Test
+  void aTableOfMixedSealsAnswersWithoutARestartPerReport() {
+    correctEvents(20);
+    List<Shard> shards = cluster.getTopology().getActiveShards();
+    cluster.sealDay(DAY_START_MS, shards.getFirst().replicas()::contains);
+    cluster.simulation.runFor(400 * ServingCluster.ROUND_MS);
+    long buildCount = cluster.sumStatuses(ServingStatus::buildCount);
+
+    // The tables now have the first shard's present seal and the second shard's previous one.
+    cluster.sealDay(DAY_START_MS, shards.get(1).replicas()::contains);
+    checkReportsFor(4 * ServingCluster.ROUND_MS);
+
+    assertThat(cluster.sumStatuses(ServingStatus::buildCount)).isEqualTo(buildCount);
+    assertThat(cluster.sumStatuses(status -> status.routing().restartCount()))
+        .isLessThanOrEqualTo(1);
+  }
+
+  @Test
   void theStoreKeepsASmallDifferenceForSomeHours() {
     correctEvents(20);
     cluster.sealDay(DAY_START_MS, _ -> true);

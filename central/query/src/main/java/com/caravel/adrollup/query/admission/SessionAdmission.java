@@ -149,7 +149,7 @@ public final class SessionAdmission {
   }
 
   /** Adds to the estimated cost of the work that the query's tasks have done. Thread-safe. */
-  void recordWork(long costNanos) {
+  public void recordWork(long costNanos) {
     attainedNanos.addAndGet(costNanos);
   }
 

@@ -51,8 +51,8 @@ public final class ChunkStore {
   /** An output that nobody has read or released for this long has lost its coordinator. */
   private static final long IDLE_TIMEOUT_MS = 60_000;
 
-  /** Decoded groups, and the copies that a merge or scan makes of them, per encoded byte. */
-  private static final int HEAP_BYTES_PER_BYTE = 3;
+  /** The size of decoded groups, per encoded byte. */
+  private static final int HEAP_BYTES_PER_BYTE = 2;
 
   record OutputId(long value) {}
 

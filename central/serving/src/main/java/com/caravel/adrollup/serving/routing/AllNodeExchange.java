@@ -30,7 +30,7 @@ record AllNodeExchange(ReportRoute route, ReportQuery query) {
   private static final int CONCURRENT_PASS_COUNT = 3;
 
   /** In a pass, a source has up to this share of a round's rows. */
-  private static final int SOURCE_DIVISOR = 4;
+  private static final int SOURCE_DIVISOR = 6;
 
   /** One merge has up to this share of a round's rows. */
   private static final int MERGE_DIVISOR = 8;
@@ -39,8 +39,7 @@ record AllNodeExchange(ReportRoute route, ReportQuery query) {
 
   /** Starts the sources of one pass. */
   interface Producers {
-    List<CompletableFuture<SourceOutput>> storeGroups(
-        GroupSelection range, Partitioner partitioner);
+    List<CompletableFuture<SourceOutput>> storeGroups(ExchangePasses.Pass pass, Partitioner partitioner);
   }
 
   /**
@@ -76,10 +75,10 @@ record AllNodeExchange(ReportRoute route, ReportQuery query) {
     Partitioner partitioner = new Partitioner(Partitioner.ALL_KEYS, mergeCount);
     return new ExchangePasses(
             route,
-            range -> producers.storeGroups(range, partitioner),
-            (_, chunks) -> {
+            pass -> producers.storeGroups(pass, partitioner),
+            (pass, chunks) -> {
               Collections.rotate(nodeNames, -mergeCount);
-              return mergeChunks(report, maxRowCount, chunks, nodeNames);
+              return mergeChunks(report.selectReport(maxRowCount), report.query(), pass, chunks, nodeNames);
             },
             parts -> ResultFinisher.combineDisjointReports(report.query(), parts, maxRowCount))
         .runPasses(ranges, CONCURRENT_PASS_COUNT)
@@ -88,17 +87,17 @@ record AllNodeExchange(ReportRoute route, ReportQuery query) {
 
   /** Merges each partition of {@code chunks} on the next of {@code nodeNames}. */
   private List<CompletableFuture<SourceOutput>> mergeChunks(
-      Subquery report, int maxRowCount, List<Chunk> chunks, List<String> nodeNames) {
+      GroupSelection selection, ReportQuery report, ExchangePasses.Pass pass, List<Chunk> chunks, List<String> nodeNames) {
     ScanRound round =
         new ScanRound(
             query,
             new ScanParameters(
-                List.of(), DigestMap.EMPTY, Action.FINISH, report.selectReport(maxRowCount), null),
+                List.of(), DigestMap.EMPTY, Action.FINISH, selection, null, pass.estimatePriorCostMs()),
             new ScanTiming(route.context().environment().clock()));
     List<CompletableFuture<SourceOutput>> outputs = new ArrayList<>();
     outputs.add(
         CompletableFuture.completedFuture(
-            new SourceOutput(PartialResult.createEmpty(report.query()))));
+            new SourceOutput(PartialResult.createEmpty(report))));
     chunks.stream()
         .collect(Collectors.groupingBy(Chunk::partitionIndex, TreeMap::new, Collectors.toList()))
         .forEach(

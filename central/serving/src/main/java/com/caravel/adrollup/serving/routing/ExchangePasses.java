@@ -23,14 +23,24 @@ import java.util.function.Function;
 final class ExchangePasses {
   private static final int TYPICAL_ROW_BYTES = 64;
 
-  /** Starts the producers of {@code range}. */
-  interface Producers {
-    List<CompletableFuture<SourceOutput>> storeGroups(GroupSelection range);
+  /** One range of hashes, after {@code index} other passes have started. */
+  record Pass(GroupSelection range, int index) {
+    /** About what a full pass takes on each of its nodes. */
+    private static final long COST_MS = 250;
+
+    long estimatePriorCostMs() {
+      return COST_MS * index;
+    }
   }
 
-  /** Starts the consumers of {@code range}, whose groups are in {@code chunks}. */
+  /** Starts the producers of {@code pass}. */
+  interface Producers {
+    List<CompletableFuture<SourceOutput>> storeGroups(Pass pass);
+  }
+
+  /** Starts the consumers of {@code pass}, whose groups are in {@code chunks}. */
   interface Consumers {
-    List<CompletableFuture<SourceOutput>> finishGroups(GroupSelection range, List<Chunk> chunks);
+    List<CompletableFuture<SourceOutput>> finishGroups(Pass pass, List<Chunk> chunks);
   }
 
   private final ReportRoute route;
@@ -46,6 +56,7 @@ final class ExchangePasses {
 
   private ScanStats producerStats = ScanStats.NONE;
   private double bytesPerHash;
+  private int startedCount;
   private int runningCount;
 
   /** {@code combiner} joins results of consumers and its own, and adds up their statistics. */
@@ -78,10 +89,10 @@ final class ExchangePasses {
       completion.complete(true);
     }
     while (!completion.isDone() && runningCount < maxConcurrency && !pendingRanges.isEmpty()) {
-      GroupSelection range = pendingRanges.remove();
+      Pass pass = new Pass(pendingRanges.remove(), startedCount++);
       runningCount++;
       var _ =
-          Futures.invokeSafely(() -> runPass(range))
+          Futures.invokeSafely(() -> runPass(pass))
               .whenComplete(
                   (_, failure) -> {
                     runningCount--;
@@ -95,11 +106,11 @@ final class ExchangePasses {
   }
 
   /** Each output is released once its pass has ended, also if it arrives after a failure. */
-  private CompletableFuture<?> runPass(GroupSelection range) {
-    reportProgress(range);
-    List<CompletableFuture<SourceOutput>> outputs = producers.storeGroups(range);
+  private CompletableFuture<?> runPass(Pass pass) {
+    reportProgress(pass.range());
+    List<CompletableFuture<SourceOutput>> outputs = producers.storeGroups(pass);
     return Futures.collectAll(outputs)
-        .thenCompose(stored -> finishRange(range, stored))
+        .thenCompose(stored -> finishPass(pass, stored))
         .whenComplete(
             (_, _) -> {
               for (CompletableFuture<SourceOutput> output : outputs) {
@@ -110,7 +121,8 @@ final class ExchangePasses {
             });
   }
 
-  private CompletableFuture<?> finishRange(GroupSelection range, List<SourceOutput> outputs) {
+  private CompletableFuture<?> finishPass(Pass pass, List<SourceOutput> outputs) {
+    GroupSelection range = pass.range();
     List<PartialResult> summaries = outputs.stream().map(SourceOutput::groups).toList();
     producerStats = producerStats.plus(ScanStats.sumStats(summaries));
     long omittedCount =
@@ -123,7 +135,7 @@ final class ExchangePasses {
     bytesPerHash =
         (double) chunks.stream().mapToLong(Chunk::byteCount).sum()
             / (range.hashEnd() - range.hashStart());
-    return Futures.collectAll(consumers.finishGroups(range, chunks))
+    return Futures.collectAll(consumers.finishGroups(pass, chunks))
         .thenCompose(
             finished -> {
               List<PartialResult> parts = new ArrayList<>(results);

@@ -35,8 +35,11 @@ final class GroupExchange {
   /** The slots take the rows of this many rounds even if they have fewer of their own. */
   private static final int MIN_ROUND_COUNT = 4;
 
-  /** The producers of one pass work while the slots scan for another. */
-  private static final int CONCURRENT_PASS_COUNT = 2;
+  /** One thread adds a slot's chunks of a pass, so each copy works on two at a time. */
+  private static final int CONCURRENT_PASS_COUNT = 4;
+
+  /** In a pass, a slot gets and a producer has up to this share of a round's rows. */
+  private static final int SLOT_DIVISOR = 4;
 
   private final ReportRoute route;
   private final TablePlan plan;
@@ -110,11 +113,11 @@ final class GroupExchange {
             report,
             maxRowCount,
             groupCounts,
-            (range, partitioner) -> {
+            (pass, partitioner) -> {
               List<CompletableFuture<SourceOutput>> outputs =
-                  storeGroups(plan.query, range, partitioner, layers);
+                  storeGroups(plan.query, pass, partitioner, layers);
               if (hasLocalSource) {
-                outputs.add(storeLocalGroups(range, partitioner));
+                outputs.add(storeLocalGroups(pass.range(), partitioner));
               }
               return outputs;
             });
@@ -197,11 +200,11 @@ final class GroupExchange {
         shards.getKeptCount() + others.stream().mapToInt(LayerScanner::getSlotCount).sum();
     int maxProducedCount =
         Math.clamp(
-            (long) roundRowCount
+            (long) roundRowCount / SLOT_DIVISOR
                 * Math.max(1, primary.getSlotCount() / SKEW_FACTOR)
                 / Math.clamp(producerCount, 1, MAX_COUNTED_PRODUCER_COUNT),
             1,
-            Math.max(1, roundRowCount / 2));
+            Math.max(1, roundRowCount / SLOT_DIVISOR));
     Partitioner partitioner = primary.layer.createPartitioner(query);
     GroupSelection selection =
         action == Action.HASH_KEYS
@@ -209,14 +212,12 @@ final class GroupExchange {
             : report.selectReport(maxRowCount);
     return new ExchangePasses(
             route,
-            range -> storeGroups(query, range, partitioner, others),
-            (range, chunks) ->
+            pass -> storeGroups(query, pass, partitioner, others),
+            (pass, chunks) ->
                 primary.scanSlots(
                     query,
-                    action,
-                    selection.intersectHashRange(range.hashStart(), range.hashEnd()),
-                    null,
-                    chunks),
+ // A search would convert the chunks again in each of its rounds.
+ action == Action.FINISH && !chunks.isEmpty() ? Action.SELECT : action, selection.intersectHashRange(pass.range().hashStart(), pass.range().hashEnd()), null, pass, chunks),
             combiner)
         .runPasses(
             List.of(TablePlan.addEventCount(report).selectAllGroups(maxProducedCount, List.of())),
@@ -242,14 +243,12 @@ final class GroupExchange {
   }
 
   private List<CompletableFuture<SourceOutput>> storeGroups(
-      ReportQuery query,
-      GroupSelection range,
-      Partitioner partitioner,
-      List<LayerScanner> scanners) {
+      ReportQuery query, ExchangePasses.Pass pass, Partitioner partitioner, List<LayerScanner> scanners) {
+    GroupSelection range = pass.range();
     List<CompletableFuture<SourceOutput>> outputs =
         new ArrayList<>(shards.storeGroups(query, range, partitioner));
     for (LayerScanner scanner : scanners) {
-      outputs.addAll(scanner.scanSlots(query, Action.STORE, range, partitioner, List.of()));
+      outputs.addAll(scanner.scanSlots(query, Action.STORE, range, partitioner, pass, List.of()));
     }
     return outputs;
   }

@@ -36,12 +36,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class HolderCall {
   private static final String MEMORY_EXCEEDED = "query_memory_exceeded";
+  private static final long MEMORY_RETRY_DELAY_MS = 200;
+  private static final int MAX_MEMORY_RETRY_COUNT = 25;
 
   private final ReportRoute route;
   private final NodeEnvironment environment;
   private final ScanRound round;
   private final @Nullable TableSlot slot;
   private final ByteBuffer payload;
+  private final List<String> nodeNames;
   private final Queue<String> remainingNodes;
   private final List<ScanAttempt> attempts = new ArrayList<>();
   private final CompletableFuture<ByteBuffer> output = new CompletableFuture<>();
@@ -50,6 +53,7 @@ final class HolderCall {
   private List<Long> unconfirmedDays = List.of();
 
   private @Nullable ServiceException overload;
+  private int retryCount;
   private Timer timer = () -> {};
 
   private HolderCall(
@@ -63,6 +67,7 @@ final class HolderCall {
     this.slot = slot;
     this.payload = payload;
     environment = route.context().environment();
+    this.nodeNames = nodeNames;
     remainingNodes = new ArrayDeque<>(nodeNames);
   }
 
@@ -190,6 +195,10 @@ final class HolderCall {
     if (!remainingNodes.isEmpty()) {
       route.session().recordFailover();
       startAttempt();
+    } else if (overload != null && canWaitForMemory()) {
+      overload = null;
+      remainingNodes.addAll(nodeNames);
+      environment.loop().schedule(MEMORY_RETRY_DELAY_MS, this::retryScan);
     } else if (overload != null) {
       failReport(overload);
     } else if (unconfirmedDays.isEmpty()) {
@@ -197,6 +206,17 @@ final class HolderCall {
     } else {
       output.completeExceptionally(
           route.rejectDays(round.request().query(), unconfirmedDays));
+    }
+  }
+
+  /** A refusal would discard the earlier passes of an exchange, and others soon free memory. */
+  private boolean canWaitForMemory() {
+    return round.request().parameters().priorCostMs() > 0 && retryCount++ < MAX_MEMORY_RETRY_COUNT;
+  }
+
+  private void retryScan() {
+    if (!output.isDone()) {
+      startAttempt();
     }
   }
 

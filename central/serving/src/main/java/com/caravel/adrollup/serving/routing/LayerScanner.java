@@ -17,6 +17,7 @@ import com.caravel.adrollup.serving.routing.TableProtocol.TableInput;
 import com.caravel.adrollup.serving.shard.DigestMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -112,11 +113,11 @@ final class LayerScanner {
   @SuppressWarnings("ReferenceEquality") // Comparing by value would cost as much as encoding.
   CompletableFuture<PartialResult> fetchGroups(int index, GroupSelection selection) {
     if (latestRound == null || latestRound.request().parameters().selection() != selection) {
-      latestRound = createRound(query, Action.SELECT, selection, null, startTiming());
+      latestRound = createRound(selection, startTiming());
       allowedPartitions = findAllowedPartitions(selection.scope());
     }
     return allowedPartitions.test(layer.getPartitionIndex(index))
-        ? scanSlot(latestRound, index, List.of()).thenApply(SourceOutput::groups)
+        ? scanSlot(latestRound, index, 0, List.of()).thenApply(SourceOutput::groups)
         : CompletableFuture.completedFuture(
             PartialResult.createEmpty(selection.adaptQuery(query))
                 .withProfile(new PlanProfile(0, 0, true)));
@@ -125,12 +126,13 @@ final class LayerScanner {
   /** Works like {@link #fetchGroups(int, GroupSelection)} in a round of different selections. */
   CompletableFuture<PartialResult> fetchGroups(
       int index, GroupSelection selection, ScanTiming timing) {
-    return scanSlot(createRound(query, Action.SELECT, selection, null, timing), index, List.of())
+    return scanSlot(createRound(selection, timing), index, 0, List.of())
         .thenApply(SourceOutput::groups);
   }
 
   /**
-   * Runs {@code action} on every slot.
+   * Runs {@code action} on every slot. Consecutive passes use different copies, if those are equally
+   * fast.
    *
    * @param scanQuery has some of the leading keys of the deltas
    * @param chunks each slot adds those of its partition
@@ -140,8 +142,14 @@ final class LayerScanner {
       Action action,
       GroupSelection selection,
       @Nullable Partitioner partitioner,
+      ExchangePasses.Pass pass,
       List<Chunk> chunks) {
-    ScanRound round = createRound(scanQuery, action, selection, partitioner, startTiming());
+    ScanRound round =
+        new ScanRound(
+            scanQuery,
+            new ScanParameters(
+                layer.spans(), digestsByDay, action, selection, partitioner, pass.estimatePriorCostMs()),
+            startTiming());
     Map<Integer, List<Chunk>> chunksByPartition =
         chunks.stream().collect(Collectors.groupingBy(Chunk::partitionIndex));
     return IntStream.range(0, getSlotCount())
@@ -150,6 +158,7 @@ final class LayerScanner {
                 scanSlot(
                     round,
                     index,
+                    pass.index(),
                     chunksByPartition.getOrDefault(layer.getPartitionIndex(index), List.of())))
         .toList();
   }
@@ -158,21 +167,22 @@ final class LayerScanner {
     return new ScanTiming(route.context().environment().clock());
   }
 
-  private ScanRound createRound(
-      ReportQuery scanQuery,
-      Action action,
-      GroupSelection selection,
-      @Nullable Partitioner partitioner,
-      ScanTiming timing) {
+  private ScanRound createRound(GroupSelection selection, ScanTiming timing) {
     return new ScanRound(
-        scanQuery,
-        new ScanParameters(layer.spans(), digestsByDay, action, selection, partitioner),
+        query,
+        new ScanParameters(layer.spans(), digestsByDay, Action.SELECT, selection, null, 0),
         timing);
   }
 
-  private CompletableFuture<SourceOutput> scanSlot(ScanRound round, int index, List<Chunk> chunks) {
+  private CompletableFuture<SourceOutput> scanSlot(
+      ScanRound round, int index, int rotation, List<Chunk> chunks) {
     TableLayer.Holding holding = layer.holdings().get(index);
     List<String> nodeNames = new ArrayList<>(holding.nodeNames());
+    if (rotation > 0) {
+      Collections.rotate(nodeNames, -rotation);
+      nodeNames = new ArrayList<>(route.context().queries().rankNodes(nodeNames, query));
+      nodeNames.sort(Comparator.comparing(route.context()::isSuspect));
+    }
     nodeNames.sort(Comparator.comparing(route.exclusions().nodes::contains));
     return HolderCall.runScan(
         route,

@@ -108,13 +108,15 @@ final class TableProtocol {
    * @param digestsByDay the sums of the shards' digests, which the tables of {@code spans} must
    *     have
    * @param partitioner null unless the action is {@link Action#STORE}
+   * @param priorCostMs the thread time that the report has taken on such a node before. A long
+   *     exchange would otherwise look like many cheap reports.
    */
   record ScanParameters(
       List<TableSpan> spans,
       DigestMap digestsByDay,
       Action action,
       GroupSelection selection,
-      @Nullable Partitioner partitioner) {}
+      @Nullable Partitioner partitioner, long priorCostMs) {}
 
   /**
    * What one scan reads beside its deltas.

@@ -198,8 +198,7 @@ final class TableServer {
                 .toList())
         .thenCompose(
             deltas ->
-                queries.runAdmittedWork(
-                    query,
+                queries.runAdmittedWork(query, parameters.priorCostMs(),
                     control -> {
                       running.control = control;
                       ScanExecution execution =

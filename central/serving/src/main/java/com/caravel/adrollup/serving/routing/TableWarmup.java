@@ -100,7 +100,7 @@ final class TableWarmup {
     GroupSelection selection =
         TablePlan.addEventCount(new Subquery(query)).selectReport(WarmupQueries.MAX_ROW_COUNT);
     ScanParameters parameters =
-        new ScanParameters(List.of(), DigestMap.EMPTY, Action.FINISH, selection, null);
+        new ScanParameters(List.of(), DigestMap.EMPTY, Action.FINISH, selection, null, 0);
     ShardRequest<ScanParameters> request =
         TableProtocol.REQUEST_CODEC
             .decoder()
