@@ -178,7 +178,8 @@ public final class QueryService {
    *
    * @param priorCostMs thread time of the same query that lowers its rank and priority
    */
-  public <T> CompletableFuture<T> runAdmittedWork(ReportQuery query, long priorCostMs, Function<JobControl, CompletableFuture<T>> work) {
+  public <T> CompletableFuture<T> runAdmittedWork(
+      ReportQuery query, long priorCostMs, Function<JobControl, CompletableFuture<T>> work) {
     SessionOptions options =
         new SessionOptions(
             query.advertiser(),
@@ -195,7 +196,8 @@ public final class QueryService {
     // The caller's cancellation stops the work, so a predicted timeout does not end it early.
     SessionAdmission session = new SessionAdmission(environment, admission, options, _ -> {});
     session.recordWork(1_000_000 * priorCostMs);
-    return session.runTask(false, true, _ -> CompletableFuture.completedFuture(task), new Cancellation());
+    return session.runTask(
+        false, true, _ -> CompletableFuture.completedFuture(task), new Cancellation());
   }
 
   /** Sets the listener for the reads of this node's replica. */

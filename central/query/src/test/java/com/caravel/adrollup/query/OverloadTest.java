@@ -202,7 +202,9 @@ class OverloadTest {
       for (int index = 0; index < 100; index++) {
         var _ =
             node.service.runAdmittedWork(
-                query, 0, control -> node.threads.runPass(QUERY_CPU_MS, control, new Cancellation()));
+                query,
+                0,
+                control -> node.threads.runPass(QUERY_CPU_MS, control, new Cancellation()));
       }
     }
     cluster.simulation.await(cluster.runQuery("central-2", 1, 2));

@@ -51,6 +51,8 @@ class ResealTest {
     }
     checkReportsFor(8 * ServingCluster.ROUND_MS);
 
+    assertThat(cluster.sumStatuses(status -> status.routing().restartCount()))
+        .isLessThanOrEqualTo(1);
     assertThat(cluster.sumStatuses(ServingStatus::buildCount)).isEqualTo(2 * TABLE_COUNT);
     for (long advertiser : List.of(LARGE, SMALL)) {
       JsonNode stats = checkReport(advertiser).get("stats");
@@ -111,13 +113,12 @@ class ResealTest {
     List<Shard> shards = cluster.getTopology().getActiveShards();
     cluster.sealDay(DAY_START_MS, shards.getFirst().replicas()::contains);
     cluster.simulation.runFor(400 * ServingCluster.ROUND_MS);
-    long buildCount = cluster.sumStatuses(ServingStatus::buildCount);
+    assertThat(cluster.sumStatuses(ServingStatus::buildCount)).isEqualTo(2 * TABLE_COUNT);
 
     // The tables now have the first shard's present seal and the second shard's previous one.
     cluster.sealDay(DAY_START_MS, shards.get(1).replicas()::contains);
     checkReportsFor(4 * ServingCluster.ROUND_MS);
 
-    assertThat(cluster.sumStatuses(ServingStatus::buildCount)).isEqualTo(buildCount);
     assertThat(cluster.sumStatuses(status -> status.routing().restartCount()))
         .isLessThanOrEqualTo(1);
   }

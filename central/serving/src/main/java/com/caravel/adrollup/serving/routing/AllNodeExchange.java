@@ -39,7 +39,8 @@ record AllNodeExchange(ReportRoute route, ReportQuery query) {
 
   /** Starts the sources of one pass. */
   interface Producers {
-    List<CompletableFuture<SourceOutput>> storeGroups(ExchangePasses.Pass pass, Partitioner partitioner);
+    List<CompletableFuture<SourceOutput>> storeGroups(
+        ExchangePasses.Pass pass, Partitioner partitioner);
   }
 
   /**
@@ -78,7 +79,8 @@ record AllNodeExchange(ReportRoute route, ReportQuery query) {
             pass -> producers.storeGroups(pass, partitioner),
             (pass, chunks) -> {
               Collections.rotate(nodeNames, -mergeCount);
-              return mergeChunks(report.selectReport(maxRowCount), report.query(), pass, chunks, nodeNames);
+              return mergeChunks(
+                  report.selectReport(maxRowCount), report.query(), pass, chunks, nodeNames);
             },
             parts -> ResultFinisher.combineDisjointReports(report.query(), parts, maxRowCount))
         .runPasses(ranges, CONCURRENT_PASS_COUNT)
@@ -87,17 +89,25 @@ record AllNodeExchange(ReportRoute route, ReportQuery query) {
 
   /** Merges each partition of {@code chunks} on the next of {@code nodeNames}. */
   private List<CompletableFuture<SourceOutput>> mergeChunks(
-      GroupSelection selection, ReportQuery report, ExchangePasses.Pass pass, List<Chunk> chunks, List<String> nodeNames) {
+      GroupSelection selection,
+      ReportQuery report,
+      ExchangePasses.Pass pass,
+      List<Chunk> chunks,
+      List<String> nodeNames) {
     ScanRound round =
         new ScanRound(
             query,
             new ScanParameters(
-                List.of(), DigestMap.EMPTY, Action.FINISH, selection, null, pass.estimatePriorCostMs()),
+                List.of(),
+                DigestMap.EMPTY,
+                Action.FINISH,
+                selection,
+                null,
+                pass.estimatePriorCostMs()),
             new ScanTiming(route.context().environment().clock()));
     List<CompletableFuture<SourceOutput>> outputs = new ArrayList<>();
     outputs.add(
-        CompletableFuture.completedFuture(
-            new SourceOutput(PartialResult.createEmpty(report))));
+        CompletableFuture.completedFuture(new SourceOutput(PartialResult.createEmpty(report))));
     chunks.stream()
         .collect(Collectors.groupingBy(Chunk::partitionIndex, TreeMap::new, Collectors.toList()))
         .forEach(

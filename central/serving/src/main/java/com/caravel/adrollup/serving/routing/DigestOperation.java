@@ -26,7 +26,8 @@ import java.util.concurrent.CompletableFuture;
  * Returns a snapshot's digest for each of some spans, without a scan, and keeps the snapshot. The
  * keys of its result are the spans' indexes, since several may be of one day.
  */
-final class DigestOperation extends ShardOperation<DigestOperation.Parameters, Confirmation.Digests> {
+final class DigestOperation
+    extends ShardOperation<DigestOperation.Parameters, Confirmation.Digests> {
   record Parameters(List<TableSpan> spans) {}
 
   private final ShardEngine engine;
@@ -51,7 +52,8 @@ final class DigestOperation extends ShardOperation<DigestOperation.Parameters, C
       DayStripe stripe,
       JobControl planningControl) {
     return new ShardRows(engine, index, request.query(), snapshot, stripe)
-        .selectUncoveredRows(request.parameters().spans().stream().map(List::of).toList(), planningControl)
+        .selectUncoveredRows(
+            request.parameters().spans().stream().map(List::of).toList(), planningControl)
         .thenApply(
             uncovered -> {
               Confirmation.Digests digests = indexDigests(uncovered);

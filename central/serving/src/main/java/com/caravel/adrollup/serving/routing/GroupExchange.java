@@ -200,7 +200,8 @@ final class GroupExchange {
         shards.getKeptCount() + others.stream().mapToInt(LayerScanner::getSlotCount).sum();
     int maxProducedCount =
         Math.clamp(
-            (long) roundRowCount / SLOT_DIVISOR
+            (long) roundRowCount
+                / SLOT_DIVISOR
                 * Math.max(1, primary.getSlotCount() / SKEW_FACTOR)
                 / Math.clamp(producerCount, 1, MAX_COUNTED_PRODUCER_COUNT),
             1,
@@ -216,8 +217,12 @@ final class GroupExchange {
             (pass, chunks) ->
                 primary.scanSlots(
                     query,
- // A search would convert the chunks again in each of its rounds.
- action == Action.FINISH && !chunks.isEmpty() ? Action.SELECT : action, selection.intersectHashRange(pass.range().hashStart(), pass.range().hashEnd()), null, pass, chunks),
+                    // A search would convert the chunks again in each of its rounds.
+                    action == Action.FINISH && !chunks.isEmpty() ? Action.SELECT : action,
+                    selection.intersectHashRange(pass.range().hashStart(), pass.range().hashEnd()),
+                    null,
+                    pass,
+                    chunks),
             combiner)
         .runPasses(
             List.of(TablePlan.addEventCount(report).selectAllGroups(maxProducedCount, List.of())),
@@ -243,7 +248,10 @@ final class GroupExchange {
   }
 
   private List<CompletableFuture<SourceOutput>> storeGroups(
-      ReportQuery query, ExchangePasses.Pass pass, Partitioner partitioner, List<LayerScanner> scanners) {
+      ReportQuery query,
+      ExchangePasses.Pass pass,
+      Partitioner partitioner,
+      List<LayerScanner> scanners) {
     GroupSelection range = pass.range();
     List<CompletableFuture<SourceOutput>> outputs =
         new ArrayList<>(shards.storeGroups(query, range, partitioner));

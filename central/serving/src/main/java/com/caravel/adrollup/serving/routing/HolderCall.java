@@ -204,8 +204,7 @@ final class HolderCall {
     } else if (unconfirmedDays.isEmpty()) {
       output.completeExceptionally(route.restartReport(reason));
     } else {
-      output.completeExceptionally(
-          route.rejectDays(round.request().query(), unconfirmedDays));
+      output.completeExceptionally(route.rejectDays(round.request().query(), unconfirmedDays));
     }
   }
 

@@ -131,8 +131,8 @@ final class LayerScanner {
   }
 
   /**
-   * Runs {@code action} on every slot. Consecutive passes use different copies, if those are equally
-   * fast.
+   * Runs {@code action} on every slot. Consecutive passes use different copies, if those are
+   * equally fast.
    *
    * @param scanQuery has some of the leading keys of the deltas
    * @param chunks each slot adds those of its partition
@@ -148,7 +148,12 @@ final class LayerScanner {
         new ScanRound(
             scanQuery,
             new ScanParameters(
-                layer.spans(), digestsByDay, action, selection, partitioner, pass.estimatePriorCostMs()),
+                layer.spans(),
+                digestsByDay,
+                action,
+                selection,
+                partitioner,
+                pass.estimatePriorCostMs()),
             startTiming());
     Map<Integer, List<Chunk>> chunksByPartition =
         chunks.stream().collect(Collectors.groupingBy(Chunk::partitionIndex));

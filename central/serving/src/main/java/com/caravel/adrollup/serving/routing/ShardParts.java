@@ -85,11 +85,16 @@ final class ShardParts {
     IntFunction<ShardRequest<ConfirmOperation.Parameters>> requests =
         target ->
             plan.hasRevertedTargets()
-                ? new ShardRequest<>(request.query(), request.parameters().withSpans(plan.listSpansByLayer(target)))
+                ? new ShardRequest<>(
+                    request.query(), request.parameters().withSpans(plan.listSpansByLayer(target)))
                 : request;
     return Futures.collectAll(
             IntStream.range(0, route.session().getTargetCount())
-                .mapToObj(target -> route.session().callTarget(target, context.confirmOperation(), requests.apply(target)))
+                .mapToObj(
+                    target ->
+                        route
+                            .session()
+                            .callTarget(target, context.confirmOperation(), requests.apply(target)))
                 .toList())
         .thenCompose(
             confirmations -> {
@@ -168,7 +173,8 @@ final class ShardParts {
             target,
             route.context().partOperation(),
             plan.hasRevertedTargets()
-                ? new ShardRequest<>(request.query(), request.parameters().withSpans(plan.listSpansByLayer(target)))
+                ? new ShardRequest<>(
+                    request.query(), request.parameters().withSpans(plan.listSpansByLayer(target)))
                 : request);
   }
 

@@ -83,7 +83,8 @@ final class ShardSources implements GroupSources {
   private List<CompletableFuture<SourceOutput>> storeGroups(
       ExchangePasses.Pass pass, Partitioner partitioner) {
     ShardRequest<PartOperation.Parameters> request =
-        new ShardRequest<>(query, new PartOperation.Parameters(List.of(), pass.range(), partitioner));
+        new ShardRequest<>(
+            query, new PartOperation.Parameters(List.of(), pass.range(), partitioner));
     return IntStream.range(0, getSourceCount())
         .mapToObj(
             index -> route.session().callTarget(index, route.context().partOperation(), request))

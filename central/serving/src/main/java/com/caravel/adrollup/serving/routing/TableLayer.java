@@ -22,7 +22,8 @@ import java.util.function.BinaryOperator;
  * @param spans ascending
  * @param revertedTargetsByDay the session's targets whose previous seal is in a day's tables
  */
-record TableLayer(List<Holding> holdings, List<TableSpan> spans, Map<Long, BitSet> revertedTargetsByDay) {
+record TableLayer(
+    List<Holding> holdings, List<TableSpan> spans, Map<Long, BitSet> revertedTargetsByDay) {
   /** A slot, and the nodes that should answer for it, best first. */
   record Holding(TableSlot slot, List<String> nodeNames) {}
 

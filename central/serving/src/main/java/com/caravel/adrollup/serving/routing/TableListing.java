@@ -43,7 +43,8 @@ record TableListing(NodeEnvironment environment, TableStore store) {
         (_, request) -> CompletableFuture.completedFuture(Message.of(sumDigests(request.body()))));
     rpc.register(
         TableProtocol.LIST_COVERAGES,
-        (_, request) -> CompletableFuture.completedFuture(Message.of(listCoverages(request.body()))));
+        (_, request) ->
+            CompletableFuture.completedFuture(Message.of(listCoverages(request.body()))));
   }
 
   private LookupResponse lookUpTables(LookupRequest request) {
@@ -102,7 +103,9 @@ record TableListing(NodeEnvironment environment, TableStore store) {
         store.listCoverages(slot, request.advertiser(), fromMs, toMs).stream()
             .collect(
                 Collectors.groupingBy(
-                    DayCoverage::dayStartMs, TreeMap::new, Collectors.toCollection(ArrayList::new)));
+                    DayCoverage::dayStartMs,
+                    TreeMap::new,
+                    Collectors.toCollection(ArrayList::new)));
     store.listTables(slot, fromMs, toMs).stream()
         .filter(lacksDimension)
         .forEach(table -> coveragesByDay.remove(table.getManifest().id().key().dayStartMs()));
@@ -115,7 +118,8 @@ record TableListing(NodeEnvironment environment, TableStore store) {
               .ifPresent(
                   digest ->
                       ofDay.add(
-                          ofDay.size() - 1, new DayCoverage(day, SavedRange.SEALED_CUTOFF_MS, digest)));
+                          ofDay.size() - 1,
+                          new DayCoverage(day, SavedRange.SEALED_CUTOFF_MS, digest)));
           coverages.addAll(
               ofDay.subList(Math.max(0, ofDay.size() - MAX_COVERAGES_PER_DAY), ofDay.size()));
         });

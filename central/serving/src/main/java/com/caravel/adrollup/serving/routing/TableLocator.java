@@ -119,7 +119,9 @@ final class TableLocator {
     var _ =
         CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
             .whenComplete((_, _) -> located.complete(true));
-    return located.thenApply(_ -> TableLayer.selectLatestSpans(searchesByLayer.stream().map(this::createLayer).toList()));
+    return located.thenApply(
+        _ ->
+            TableLayer.selectLatestSpans(searchesByLayer.stream().map(this::createLayer).toList()));
   }
 
   /** Returns the partitions that the filter's list of their dimension's values allows. */

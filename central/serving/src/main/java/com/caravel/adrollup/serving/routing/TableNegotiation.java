@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses a query's tables by the digests of the holders and of the session's snapshots, before any
- * scan. It costs two more round trips, and spares the restarts while days are sealed again or shards
- * cannot confirm a cutoff. Confined to the event loop.
+ * scan. It costs two more round trips, and spares the restarts while days are sealed again or
+ * shards cannot confirm a cutoff. Confined to the event loop.
  */
 final class TableNegotiation {
   private static final long LOOKUP_TIMEOUT_MS = 1_000;
@@ -75,7 +75,8 @@ final class TableNegotiation {
                                   .mapToObj(
                                       index ->
                                           createLayer(
-                                              searchesByLayer.get(index), candidatesByLayer.get(index)))
+                                              searchesByLayer.get(index),
+                                              candidatesByLayer.get(index)))
                                   .toList()));
             });
   }
@@ -86,7 +87,8 @@ final class TableNegotiation {
       unansweredSlots.add(search.slot());
       search.holders().stream()
           .filter(name -> !route.context().state().wasSilent(name))
-          .forEach(name -> slotsByNode.computeIfAbsent(name, _ -> new ArrayList<>()).add(search.slot()));
+          .forEach(
+              name -> slotsByNode.computeIfAbsent(name, _ -> new ArrayList<>()).add(search.slot()));
     }
     CompletableFuture<Boolean> answered = new CompletableFuture<>();
     List<CompletableFuture<Boolean>> lookups = new ArrayList<>();
@@ -106,7 +108,12 @@ final class TableNegotiation {
             slots);
     return environment
         .rpc()
-        .call(nodeName, Lane.QUERY, TableProtocol.LIST_COVERAGES, Message.of(request), LOOKUP_TIMEOUT_MS)
+        .call(
+            nodeName,
+            Lane.QUERY,
+            TableProtocol.LIST_COVERAGES,
+            Message.of(request),
+            LOOKUP_TIMEOUT_MS)
         .handle(
             (response, failure) -> {
               if (failure != null) {
@@ -163,7 +170,8 @@ final class TableNegotiation {
   }
 
   /** Keeps each day's newest confirmed candidate, if every slot's best holder has it. */
-  private TableLayer createLayer(List<Search> searches, Map<Long, List<DayCoverage>> candidatesByDay) {
+  private TableLayer createLayer(
+      List<Search> searches, Map<Long, List<DayCoverage>> candidatesByDay) {
     Map<DayCoverage, BitSet> revertedByCoverage = new LinkedHashMap<>();
     for (List<DayCoverage> candidates : candidatesByDay.values()) {
       Optional<BitSet> reverted = Optional.empty();
@@ -182,7 +190,9 @@ final class TableNegotiation {
       holders.sort(
           Comparator.comparingLong(
               name ->
-                  -revertedByCoverage.keySet().stream().filter(getCoverages(name, search)::contains).count()));
+                  -revertedByCoverage.keySet().stream()
+                      .filter(getCoverages(name, search)::contains)
+                      .count()));
       revertedByCoverage
           .keySet()
           .retainAll(holders.isEmpty() ? Set.of() : getCoverages(holders.getFirst(), search));
@@ -208,18 +218,22 @@ final class TableNegotiation {
         digestsByTarget.stream()
             .map(
                 digests ->
-                    new SealChoice.Seals(findDigest(digests, span), findDigest(digests, revertSpan(span))))
+                    new SealChoice.Seals(
+                        findDigest(digests, span), findDigest(digests, revertSpan(span))))
             .toList(),
         coverage.digest());
   }
 
   private @Nullable RowDigest findDigest(Confirmation.Digests digests, TableSpan span) {
     long index = Objects.requireNonNull(indexesBySpan.get(span));
-    return digests.unconfirmedDays().contains(index) ? null : digests.digestsByDay().getDigest(index);
+    return digests.unconfirmedDays().contains(index)
+        ? null
+        : digests.digestsByDay().getDigest(index);
   }
 
   private boolean hasCoverage(Search search, DayCoverage coverage) {
-    return search.holders().stream().anyMatch(name -> getCoverages(name, search).contains(coverage));
+    return search.holders().stream()
+        .anyMatch(name -> getCoverages(name, search).contains(coverage));
   }
 
   private Set<DayCoverage> getCoverages(String nodeName, Search search) {
@@ -232,6 +246,8 @@ final class TableNegotiation {
 
   /** Returns the span of a sealed day's previous seal, and any other span itself. */
   private static TableSpan revertSpan(TableSpan span) {
-    return span.hasCutoff() ? span : new TableSpan(span.dayStartMs(), TableSpan.PREVIOUS_SEAL_CUTOFF_MS);
+    return span.hasCutoff()
+        ? span
+        : new TableSpan(span.dayStartMs(), TableSpan.PREVIOUS_SEAL_CUTOFF_MS);
   }
 }

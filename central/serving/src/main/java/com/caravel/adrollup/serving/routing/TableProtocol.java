@@ -30,7 +30,8 @@ final class TableProtocol {
       new Endpoint<>("serving.look_up", LookupRequest.class, LookupResponse.class, Access.CENTRAL);
 
   static final Endpoint<CoverageRequest, CoverageResponse> LIST_COVERAGES =
-      new Endpoint<>("serving.list_coverages", CoverageRequest.class, CoverageResponse.class, Access.CENTRAL);
+      new Endpoint<>(
+          "serving.list_coverages", CoverageRequest.class, CoverageResponse.class, Access.CENTRAL);
   static final Endpoint<DigestRequest, DigestResponse> SUM_DIGESTS =
       new Endpoint<>(
           "serving.sum_digests", DigestRequest.class, DigestResponse.class, Access.CENTRAL);
@@ -73,7 +74,9 @@ final class TableProtocol {
   /** Has the digests of each of the request's slots, by day. */
   record DigestResponse(List<DigestMap> digestsBySlot) {}
 
-  /** Asks what the tables of {@code slots} that have {@code dimensions}, by field name, stand for. */
+  /**
+   * Asks what the tables of {@code slots} that have {@code dimensions}, by field name, stand for.
+   */
   record CoverageRequest(
       long advertiser, TimeRange range, List<String> dimensions, List<TableSlot> slots) {}
 
@@ -116,7 +119,8 @@ final class TableProtocol {
       DigestMap digestsByDay,
       Action action,
       GroupSelection selection,
-      @Nullable Partitioner partitioner, long priorCostMs) {}
+      @Nullable Partitioner partitioner,
+      long priorCostMs) {}
 
   /**
    * What one scan reads beside its deltas.

@@ -35,7 +35,8 @@ public final class TableRouter {
             state,
             new TableDirectory(environment, state),
             chunks,
-            new DigestOperation(queries, index), new ConfirmOperation(queries, index),
+            new DigestOperation(queries, index),
+            new ConfirmOperation(queries, index),
             new PartOperation(queries, index, chunks));
     chunks.registerEndpoints();
     this.store = store;

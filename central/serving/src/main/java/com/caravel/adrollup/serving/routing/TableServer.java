@@ -198,7 +198,9 @@ final class TableServer {
                 .toList())
         .thenCompose(
             deltas ->
-                queries.runAdmittedWork(query, parameters.priorCostMs(),
+                queries.runAdmittedWork(
+                    query,
+                    parameters.priorCostMs(),
                     control -> {
                       running.control = control;
                       ScanExecution execution =
