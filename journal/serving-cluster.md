@@ -111,8 +111,6 @@ are exactly the signed difference, until both new copies are verified. A shard t
 - Lookups should be binary, and go only to holders that may have the key.
 - A scan on a slow but responsive holder is not hedged.
 - The fallback has no bounded share of the cores, and builds get only idle cores, so an overload can delay its own cure.
-- A page should be split among all partitions in one pass, and summed before it is sent.
-- Builds and merged dictionaries take heap that `MemoryBudget` does not assign.
 - Reconciliation does not recount tables. They are verified once, and scrubbed by their checksums.
 - Reports of several advertisers, and archived days, do not use tables.
 - No rule keeps a small installation on the shards.
