@@ -36,7 +36,7 @@ import picocli.CommandLine.Spec;
     name = "schema",
     description = "Declares your own dimensions, event types, amounts and metrics.")
 public final class SchemaCommand {
-  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
   private static final int MAX_SAMPLE_RECORD_COUNT = 50_000;
 

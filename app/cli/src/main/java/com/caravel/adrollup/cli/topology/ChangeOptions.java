@@ -20,7 +20,7 @@ public final class ChangeOptions {
       names = "--timeout",
       paramLabel = "DURATION",
       description =
-          "Stop waiting after this time; the same command continues the change. Default: no limit, or 20s for a schema.")
+          "Stop waiting after this time; the same command continues the change. Default: no limit, or 30s for a schema.")
   private @Nullable Duration timeout;
 
   @Option(names = "--certificates", paramLabel = "DIR", description = CERTIFICATES_DESCRIPTION)

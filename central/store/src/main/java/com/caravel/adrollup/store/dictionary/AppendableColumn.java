@@ -12,6 +12,8 @@ final class AppendableColumn implements Column {
   final ByteDictionary values;
   final ValueOrder order = new ValueOrder(this);
 
+  private final boolean sharesValues;
+
   /** An int32 for each tuple: its value code. */
   private final NativeBuffer projection;
 
@@ -24,8 +26,12 @@ final class AppendableColumn implements Column {
   /** Has the same codes, and serves all reads once it is set. */
   private volatile @Nullable Column successor;
 
-  AppendableColumn(NativeMemory memory) {
-    values = new ByteDictionary(memory);
+  /**
+   * Creates a column. If each tuple is one value, sharedValues holds both, and the group adds them.
+   */
+  AppendableColumn(NativeMemory memory, @Nullable ByteDictionary sharedValues) {
+    sharesValues = sharedValues != null;
+    values = sharedValues != null ? sharedValues : new ByteDictionary(memory);
     projection = new NativeBuffer(memory);
     newestTuples = new NativeBuffer(memory);
     previousTuples = new NativeBuffer(memory);
@@ -37,12 +43,10 @@ final class AppendableColumn implements Column {
 
   /** Records that the value of the next tuple, tupleCode, is bytes[start, end). */
   void addTuple(int tupleCode, byte[] bytes, int start, int end) {
-    MemorySegment newest = newestTuples.ensureCapacity((getValueCount() + 1L) * Integer.BYTES);
-    long hash = ByteDictionary.computeHash(bytes, start, end);
-    int valueCode = values.findCode(hash, bytes, start, end);
-    if (valueCode < 0) {
-      valueCode = values.addEntry(hash, bytes, start, end);
-    }
+    MemorySegment newest =
+        newestTuples.ensureCapacity(
+            ((sharesValues ? tupleCode : getValueCount()) + 1L) * Integer.BYTES);
+    int valueCode = sharesValues ? tupleCode : internValue(bytes, start, end);
     long byteCount = (tupleCode + 1L) * Integer.BYTES;
     projection.ensureCapacity(byteCount).setAtIndex(LittleEndian.INT_LAYOUT, tupleCode, valueCode);
     previousTuples
@@ -55,11 +59,28 @@ final class AppendableColumn implements Column {
     newest.setAtIndex(LittleEndian.INT_LAYOUT, valueCode, tupleCode + 1);
   }
 
+  /** Prepares for {@link #addTuple} of the value bytes[start, end). */
+  void prefetchValue(byte[] bytes, int start, int end) {
+    if (!sharesValues) {
+      values.prefetchSlot(bytes, start, end);
+    }
+  }
+
+  private int internValue(byte[] bytes, int start, int end) {
+    long hash = ByteDictionary.computeHash(bytes, start, end);
+    int valueCode = values.findCode(hash, bytes, start, end);
+    return valueCode >= 0 ? valueCode : values.addEntry(hash, bytes, start, end);
+  }
+
   /** Makes room for factor times the present tupleCount tuples. */
   void reserveMultiple(int tupleCount, int factor) {
     long byteCount = (long) tupleCount * factor * Integer.BYTES;
     projection.reserveBytes(byteCount);
     previousTuples.reserveBytes(byteCount);
+    if (sharesValues) {
+      newestTuples.reserveBytes(byteCount);
+      return;
+    }
     // Values that repeat grow more slowly than the tuples.
     if (getValueCount() > tupleCount - tupleCount / factor) {
       newestTuples.reserveBytes(byteCount);

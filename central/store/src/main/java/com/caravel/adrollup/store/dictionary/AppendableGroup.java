@@ -28,8 +28,9 @@ final class AppendableGroup extends GroupDictionary {
     tupleHashes = new NativeBuffer(memory);
     layout = TupleLayout.ofPart(partIndex);
     columns = new AppendableColumn[layout.columnCount()];
-    Arrays.setAll(columns, _ -> new AppendableColumn(memory));
-    if (partIndex >= Dictionary.BUILT_IN_PART_COUNT) {
+    boolean isDeclared = partIndex >= Dictionary.BUILT_IN_PART_COUNT;
+    Arrays.setAll(columns, _ -> new AppendableColumn(memory, isDeclared ? tuples : null));
+    if (isDeclared) {
       var _ = addTuple(hashTuple(new byte[0]), new byte[0], 0, 0);
     }
   }
@@ -209,8 +210,7 @@ final class AppendableGroup extends GroupDictionary {
     @Override
     public void prefetchTuple(byte[] bytes, int start, int end) {
       int valueStart = layout.findValueStart(bytes, start, index);
-      columns[index].values.prefetchSlot(
-          bytes, valueStart, layout.findValueEnd(bytes, valueStart, end));
+      columns[index].prefetchValue(bytes, valueStart, layout.findValueEnd(bytes, valueStart, end));
     }
 
     @Override

@@ -15,7 +15,7 @@ class ValueOrderTest {
   @ValueSource(longs = {1, 2, 3})
   void ranksAllValuesAfterEachGrowth(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    AppendableColumn column = new AppendableColumn(NativeMemory.createCollected());
+    AppendableColumn column = new AppendableColumn(NativeMemory.createCollected(), null);
     int tupleCount = 0;
     for (int round = 0; round < 30; round++) {
       for (int count = random.nextInt(1 << random.nextInt(10)); count > 0; count--) {

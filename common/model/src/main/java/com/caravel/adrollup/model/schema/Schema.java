@@ -96,6 +96,11 @@ public record Schema(@JsonValue List<DeclaredField> fields) {
         : type.getApiName();
   }
 
+  @Override
+  public String toString() {
+    return fields.stream().map(DeclaredField::name).toList().toString();
+  }
+
   /** Throws {@code schema_outdated} unless a declared group is active or retired. */
   public void checkUsable(DimensionGroup group) {
     checkUsable(FieldKind::isDimension, group.getIndex(), group);
