@@ -1,7 +1,7 @@
 # Serving tables across the cluster
 
 [docs/serving-tables.md](../docs/serving-tables.md) describes the result. This entry has the choices behind confirmation, placement and routing, the first
-measurements, and what remains. The file format and the scan are separate decisions.
+measurements, and what remains. The file format and the scan are separate decisions, and [the path of a report](serving-routing.md) has since been redesigned.
 
 ## Problem
 
@@ -91,26 +91,13 @@ The median latency was 4 to 13 ms **higher** with tables in the two warm pairs. 
 
 1. A replica keeps, for each sealed day, the set of buckets that have unsealed rows, and a number that changes with any seal or set. A set by day alone would nearly always be non-empty.
 2. The probe that coordinators already send carries that number beside the snapshot's watermarks, and the sets when it has changed.
-3. The lookup also returns each table's version. If that is the version of the coordinator's layout, and the layout has the seals that the probes name, the table is confirmed without a call.
+3. If the coordinator's layout has the seals that the probes name, the scan carries that layout's digest, which the holder checks.
 4. The session leaves out each shard whose set lacks the bucket, and counts its probe's watermarks instead. A report with `min_watermark`, or a probe older than a purge or about 500 ms, calls the shard.
-5. With no shard to call, the lookup and the scan become one message.
+5. With no shard to call, the report is one message to its holder.
 
-It helps only ranges without an open day, about 40% of dashboards, until the next step.
+It helps only ranges without an open day.
 
-**Hours of open days.** The protocol needs only a row set that a snapshot can name and skip. Flushes divide at published cutoffs, compaction keeps an hour's rows before its cutoff apart until
-the day is sealed, and `SealedRows` names that set as it names a seal. `TableKey` and `DeltaScope` then take a span instead of a day. All replicas must agree on the set, which they do once
-their watermarks pass the cutoff; the digests show when they do not.
+**Also open,** beside [the gaps in a report's path](serving-routing.md#what-stands-in-the-way):
 
-**Keep a table valid across a reseal.** Today a changed advertiser's day falls back to the shards until the rebuild, and each shard's reseal causes another rebuild. The sealer should keep the partitions that it merged, since they
-are exactly the signed difference, until both new copies are verified. A shard then returns the old digest, and adds those partitions to its delta. The index must keep the old entry as long.
-
-**Also open:**
-
-- Deltas pass through the coordinator, and are sent again in each round. Large edges and open days are ordinary parts, which brings the exchange of groups back. Holders should fetch their share from the pinned snapshots.
-- A merge of all groups with tables runs on the coordinator alone, because holders cannot be delegates.
-- Lookups should be binary, and go only to holders that may have the key.
-- A scan on a slow but responsive holder is not hedged.
-- The fallback has no bounded share of the cores, and builds get only idle cores, so an overload can delay its own cure.
 - Reconciliation does not recount tables. They are verified once, and scrubbed by their checksums.
-- Reports of several advertisers, and archived days, do not use tables.
-- No rule keeps a small installation on the shards.
+- Archived days do not use tables.
