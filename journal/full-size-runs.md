@@ -131,3 +131,8 @@ cost? Twelve central machines with a quarter of the events give each shard the s
 
 Questions: with serving tables for sealed and open days, does any report to a healthy node still fail? How many of 500 reports/s and of 1,500 dashboards/s are answered, and what
 do they cost? Do the cheaper ingest path and mirrors carry 5M events/s?
+
+## Fourth run
+
+Question: the third run was slower than the second, partly through defects. With those fixed, do tables of open days gain or lose at this size? Two deployments run side by side on separate
+machines with one seed each: one with the defaults, and one with tables of sealed days only.
