@@ -50,7 +50,7 @@ final class LogCluster {
 
   /** Starts all stopped nodes, and waits until they would be ready. */
   void startAllNodes() {
-    listNodes().stream().filter(name -> !isRunning(name)).forEach(this::startNode);
+    startStoppedNodes();
     simulation.runUntil(
         () ->
             listNodes().stream()
@@ -59,7 +59,9 @@ final class LogCluster {
         60_000);
   }
 
-  /** Starts or restarts a node. It checks that all nodes have the same heads and topologies. */
+  void startStoppedNodes() { listNodes().stream().filter(name -> !isRunning(name)).forEach(this::startNode); }
+
+/** Starts or restarts a node. It checks that all nodes have the same heads and topologies. */
   void startNode(String nodeName) {
     SimulatedMachine machine = simulation.getMachine(nodeName);
     machine.setTaskListener(() -> {});

@@ -116,7 +116,6 @@ final class LogFaults {
     simulation.getNetwork().setFaultProbability(0);
     cluster.listNodes().forEach(name -> simulation.getMachine(name).getDisk().cancelCrash());
     simulation.runFor(maxDurationMs + 1L);
-    cluster.startAllNodes();
   }
 
   private void damageDisk(SimulatedMachine machine) throws IOException {
