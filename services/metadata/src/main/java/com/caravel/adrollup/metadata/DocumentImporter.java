@@ -30,9 +30,6 @@ final class DocumentImporter {
   private static final int MAX_CHUNK_BYTES = 16 << 20;
   private static final int MAX_CHUNK_REVISIONS = 50_000;
 
-  /** Release 0.3.0 used these to order simultaneous uploads. */
-  private static final String OBSOLETE_KIND = "currency-claims";
-
   private final NodeEnvironment environment;
   private final MetadataReplica replica;
   private final SegmentFiles files;
@@ -118,7 +115,7 @@ final class DocumentImporter {
       throws IOException {
     List<DocumentId> sourceIds = new ArrayList<>(localIds);
     view.unimported().getKinds().forEach(kind -> sourceIds.addAll(view.unimported().listIds(kind)));
-    sourceIds.removeIf(id -> id.kind().equals(OBSOLETE_KIND));
+
     // No ledger entry precedes its statement.
     sourceIds.sort(Comparator.comparing(id -> id.kind().endsWith(Ledger.DOCUMENT_KIND)));
     // One revision of each document, so that the next chunk compares another with it.

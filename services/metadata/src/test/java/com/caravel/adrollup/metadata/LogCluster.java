@@ -59,9 +59,11 @@ final class LogCluster {
         60_000);
   }
 
-  void startStoppedNodes() { listNodes().stream().filter(name -> !isRunning(name)).forEach(this::startNode); }
+  void startStoppedNodes() {
+    listNodes().stream().filter(name -> !isRunning(name)).forEach(this::startNode);
+  }
 
-/** Starts or restarts a node. It checks that all nodes have the same heads and topologies. */
+  /** Starts or restarts a node. It checks that all nodes have the same heads and topologies. */
   void startNode(String nodeName) {
     SimulatedMachine machine = simulation.getMachine(nodeName);
     machine.setTaskListener(() -> {});

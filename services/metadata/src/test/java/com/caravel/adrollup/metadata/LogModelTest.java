@@ -91,10 +91,13 @@ class LogModelTest {
       assertThat(violations).as("seed=%d", seed).isEmpty();
     }
     faults.healFaults();
- // A pending replacement can still be published.
+    // A pending replacement can still be published.
     for (int second = 0; second < 40; second++) {
-      provisionMachines(); cluster.startStoppedNodes(); cluster.simulation.runFor(1_000); }
- cluster.startAllNodes();
+      provisionMachines();
+      cluster.startStoppedNodes();
+      cluster.simulation.runFor(1_000);
+    }
+    cluster.startAllNodes();
     for (String nodeName : cluster.listNodes()) {
       MetadataReplica.View view = cluster.readCommitted(nodeName);
       checkRead(view, expectedEntries.size(), confirmedVersionsByName);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.backup.BackupId;
 import com.caravel.adrollup.backup.BackupRepository;
+import com.caravel.adrollup.backup.BackupService;
 import com.caravel.adrollup.backup.BackupVerifier;
 import com.caravel.adrollup.backup.ClusterStorage;
 import com.caravel.adrollup.backup.Takeover;
@@ -33,6 +34,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -180,6 +182,28 @@ class ReleaseFixtureTest {
     cluster.stopNode("central-2");
     cluster.stopNode("central-3");
     assertTotals();
+  }
+
+  /** A backup is refused if the migration has dropped a document of the previous one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+  void continuesTheBackups(String release) throws Exception {
+    openFixture(release);
+    cluster.startAllNodes();
+    fixture.fetchJson("/v1/statements", null);
+
+    for (NodeSpec node : directory.readTopology().getCentralNodes()) {
+      BackupService backups = cluster.getContext(node.name()).getComponent(BackupService.class);
+      // A replica may still lack batches of the previous backup.
+      TestCluster.waitUntil(
+          () -> {
+            long request = backups.requestBackup();
+            TestCluster.waitUntil(() -> backups.getStatus().completedRequest() >= request);
+            String error = Objects.requireNonNullElse(backups.getStatus().requestError(), "");
+            assertThat(error).doesNotContain("The cluster lacks");
+            return error.isEmpty();
+          });
+    }
   }
 
   @ParameterizedTest

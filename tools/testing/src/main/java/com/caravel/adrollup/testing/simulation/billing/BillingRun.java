@@ -280,9 +280,14 @@ public final class BillingRun {
 
   private List<Statement> finishChain() {
     // A fence whose publication had an open outcome can follow its command. As the error of a
- // statement says, the operator then runs the command again, which removes the fence.
- var _ = repeatRequest("the last statement is created",
- () -> SimulatedOperator.startChange(cluster, new UpdateSettings(RaiseRetentionFloors::removeFence)).thenCompose(_ -> requestStatement(RANGE.toMs())));
+    // statement says, the operator then runs the command again, which removes the fence.
+    var _ =
+        repeatRequest(
+            "the last statement is created",
+            () ->
+                SimulatedOperator.startChange(
+                        cluster, new UpdateSettings(RaiseRetentionFloors::removeFence))
+                    .thenCompose(_ -> requestStatement(RANGE.toMs())));
     return repeatRequest(
         "the statements are read",
         () ->
