@@ -38,7 +38,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,7 +51,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -383,16 +384,16 @@ public final class BillingRun {
   }
 
   private <T> T repeatRequest(String goal, Supplier<CompletableFuture<T>> request) {
-    var pending = new AtomicReference<>(request.get());
+    Deque<CompletableFuture<T>> attempts = new ArrayDeque<>(List.of(request.get()));
     runUntil(
         goal,
         () -> {
-          if (pending.get().isCompletedExceptionally()) {
-            pending.set(request.get());
+          if (attempts.getLast().isCompletedExceptionally()) {
+            attempts.add(request.get());
           }
-          return pending.get().state() == Future.State.SUCCESS;
+          return attempts.getLast().state() == Future.State.SUCCESS;
         });
-    return pending.get().resultNow();
+    return attempts.getLast().resultNow();
   }
 
   private void runUntil(String goal, BooleanSupplier condition) {
