@@ -102,6 +102,28 @@ public final class ByteSource {
     return LittleEndian.getLong(word, 0);
   }
 
+  /**
+   * Sets target[0, count) to the results of {@link #readLong} for offsets. Its loop is short enough
+   * for many cache misses to overlap.
+   */
+  public void readLongs(long[] offsets, int count, long[] target) {
+    while (reader == null) {
+      boolean wasInterrupted = Thread.currentThread().isInterrupted();
+      try {
+        MemorySegment bytes = getLastBytes();
+        for (int index = 0; index < count; index++) {
+          target[index] = bytes.get(LittleEndian.LONG_LAYOUT, offsets[index]);
+        }
+        return;
+      } catch (IllegalStateException _) {
+        remapAfterEviction(wasInterrupted);
+      }
+    }
+    for (int index = 0; index < count; index++) {
+      target[index] = readLong(offsets[index]);
+    }
+  }
+
   /** Starts to read from the disk those of the bytes [start, end) that are mapped. */
   public void prefetchBytes(long start, long end) {
     prefetchBytes(start, end, CacheSampler.OTHER_DATA);

@@ -10,6 +10,7 @@ import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.Sections;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -135,9 +136,12 @@ public final class Memtable {
       maxKey = Math.max(maxKey, sortKey);
     }
     if (maxKey - minKey > (MAX_UNCOUNTED_DAY_COUNT * DAY_MS) << RowBuffer.KEY_HASH_BITS) {
-      Arrays.stream(sortKeys)
-          .map(key -> (key >> RowBuffer.KEY_HASH_BITS) / DAY_MS)
-          .forEach(days::add);
+      long firstDay = (minKey >> RowBuffer.KEY_HASH_BITS) / DAY_MS;
+      BitSet chunkDays = new BitSet();
+      for (long sortKey : sortKeys) {
+        chunkDays.set((int) ((sortKey >> RowBuffer.KEY_HASH_BITS) / DAY_MS - firstDay));
+      }
+      chunkDays.stream().forEach(index -> days.add(firstDay + index));
     } else if (sortKeys.length > 0) {
       days.add((minKey >> RowBuffer.KEY_HASH_BITS) / DAY_MS);
     }

@@ -24,6 +24,7 @@ public final class IdentityFilter {
   /** Few enough that their pages stay in the TLB between the prefetch and the test. */
   private static final int PREFETCH_COUNT = 64;
 
+  private static final int LOADS_PER_PROBE = 3;
   private static final int WRITE_BUFFER_BYTES = 1 << 17;
 
   /** For each 9-bit number, three bytes with one set bit each. */
@@ -37,10 +38,6 @@ public final class IdentityFilter {
   private final int wordCount;
   private final long checksumOffset;
   private final byte[] line = new byte[LINE_BYTES];
-
-  /** Keeps the loads of a prefetch alive. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchedBits;
 
   IdentityFilter(ByteSource source, long offset, int wordCount, long checksumOffset) {
     this.source = source;
@@ -85,24 +82,23 @@ public final class IdentityFilter {
    * number.
    */
   public int retainCandidates(long[] hashes, int[] positions, int count) {
-    int[] checksums = new int[Math.min(count, PREFETCH_COUNT)];
+    long[] offsets = new long[LOADS_PER_PROBE * Math.min(count, PREFETCH_COUNT)];
+    long[] words = new long[offsets.length];
     int candidateCount = 0;
     for (int start = 0; start < count; start += PREFETCH_COUNT) {
       int end = Math.min(count, start + PREFETCH_COUNT);
-      // No branch depends on these loads, so their cache misses overlap. A line spans two of the
-      // CPU's.
-      long bits = 0;
-      for (int index = start; index < end; index++) {
+      // Loading both ends of each line with its checksum brings them into the cache together.
+      for (int index = start, load = 0; index < end; index++) {
         long hash = hashes[positions[index]];
         int firstWordIndex = getWordIndex(hash, wordCount) & -LINE_WORD_COUNT;
-        checksums[index - start] = readChecksum(hash);
-        bits ^=
-            readWord(firstWordIndex)
-                ^ readWord(Math.min(firstWordIndex + LINE_WORD_COUNT, wordCount) - 1);
+        offsets[load++] = getChecksumOffset(hash);
+        offsets[load++] = offset + (long) firstWordIndex * Long.BYTES;
+        offsets[load++] =
+            offset + (Math.min(firstWordIndex + LINE_WORD_COUNT, wordCount) - 1L) * Long.BYTES;
       }
-      prefetchedBits = bits;
+      source.readLongs(offsets, LOADS_PER_PROBE * (end - start), words);
       for (int index = start; index < end; index++) {
-        if (mayContain(hashes[positions[index]], checksums[index - start])) {
+        if (mayContain(hashes[positions[index]], (int) words[LOADS_PER_PROBE * (index - start)])) {
           positions[candidateCount++] = positions[index];
         }
       }
@@ -110,21 +106,15 @@ public final class IdentityFilter {
     return candidateCount;
   }
 
-  private long readWord(int wordIndex) {
-    return source.readLong(offset + (long) wordIndex * Long.BYTES);
-  }
-
-  private int readChecksum(long hash) {
-    // The footer follows the checksums, so the eight bytes are within the file.
-    return (int)
-        source.readLong(
-            checksumOffset
-                + (long) (getWordIndex(hash, wordCount) / LINE_WORD_COUNT) * Integer.BYTES);
+  /** The footer follows the checksums, so eight bytes from the result are within the file. */
+  private long getChecksumOffset(long hash) {
+    return checksumOffset
+        + (long) (getWordIndex(hash, wordCount) / LINE_WORD_COUNT) * Integer.BYTES;
   }
 
   /** Returns false if hash is absent. */
   public boolean mayContain(long hash) {
-    return mayContain(hash, readChecksum(hash));
+    return mayContain(hash, (int) source.readLong(getChecksumOffset(hash)));
   }
 
   private boolean mayContain(long hash, int checksum) {
