@@ -21,7 +21,7 @@ One site and one shard with 2.8 GB heaps got 9M events at 150,000 a second, afte
 
 Folds and flushes are back at 0.1.0's cost. **Three quarters of the regression remain, and most of that is cubes.** Release 0.1.0 summed a few rollups from rollups.
 A cube has more tables and is built from raw rows, at 0.2 to 0.5 µs per row, and by the policy this run builds one about 2.7 times per event: the idle day is joined into one partition, warm-up included.
-A build's profile is flat: summing 30%, reading and translating 25%, planning 12%. Only cubes from cubes, or fewer tables, can remove it.
+A build's profile is flat: summing 30%, reading and translating 25%, planning 12%. Only cubes from cubes, or fewer tables, can remove it. [Cubes are now summed](summed-cubes.md).
 
 ## Changes, each by itself
 
@@ -44,6 +44,9 @@ A build's profile is flat: summing 30%, reading and translating 25%, planning 12
 | Page URLs, two seeds | 8,467; 9,476 | 8,640; 9,387 |
 
 Every workload has 2% of late events. In a thin history each sender's segments span whole days, so each row still probes many filters, which takes 0.3 µs.
+
+A later profile of a large load had 56% of the folds' samples in filter probes. The lines of all probes are now loaded in one loop without other work, so that their cache misses overlap.
+Over 200 filters of 2 MB, a probe takes 91 to 97 ns instead of 220 to 235. The effect on a whole load was not measured.
 
 ## Rejected: flushing at 2M rows or 60 s
 
