@@ -140,7 +140,10 @@ public final class TopologyService {
               throw Futures.unwrap(failure) instanceof ServiceException error
                       && error.getCategory() == ErrorCategory.UNAVAILABLE
                   ? ServiceException.unavailable(
-                      "topology_no_quorum", error.getDetail(), error.getRetryAfterMs())
+                      "topology_no_quorum",
+                      error.getDetail()
+                          + ". If a voter is lost for good, replace it with --skip-vote",
+                      error.getRetryAfterMs())
                   : new CompletionException(Futures.unwrap(failure));
             });
   }

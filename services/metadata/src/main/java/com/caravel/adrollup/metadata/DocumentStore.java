@@ -76,6 +76,15 @@ public final class DocumentStore {
   }
 
   /**
+   * Throws {@code documents_unavailable} while other nodes may have documents that the log lacks.
+   */
+  public void checkMigrated() throws IOException, InterruptedException {
+    if (!log.getView().head().migrated()) {
+      var _ = readSnapshot();
+    }
+  }
+
+  /**
    * Commits all of revisions or none. After an exception, they may be committed now or later.
    *
    * @return false if a document of one of readKinds has changed since snapshot

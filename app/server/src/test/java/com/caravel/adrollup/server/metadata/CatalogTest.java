@@ -179,6 +179,37 @@ class CatalogTest {
   }
 
   @Test
+  void nodeThatMissedAnUploadOfAnEarlierReleaseServesNoEntryBeforeTheMigration(@TempDir Path root)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(root, "http")) {
+      List<Feature> features = List.of(new MetadataFeature());
+      for (int version : List.of(1, 2)) {
+        byte[] entry = Json.toBytes(Map.of("id", "7", "name", "Version " + version));
+        Path path =
+            Path.of(
+                cluster.readConfig(version == 1 ? "central-3" : "central-1").dataDir(),
+                DocumentStore.getPath(
+                    new DocumentId("catalog", "7", version, DocumentId.computeDigest(entry))));
+        Files.createDirectories(path.getParent());
+        Files.write(path, entry);
+      }
+      cluster.startNode("central-1", features);
+      TestCluster.waitUntil(
+          cluster.startNode("central-3", features).getContext().getComponent(DocumentStore.class)
+              ::isCaughtUp);
+
+      assertThat(TestCluster.getOutcome(readCatalog(cluster, "/7")))
+          .isEqualTo("503 documents_unavailable");
+      assertThat(TestCluster.getOutcome(readCatalog(cluster, "")))
+          .isEqualTo("503 documents_unavailable");
+
+      cluster.startNode("central-2", features);
+      TestCluster.waitUntil(() -> readCatalog(cluster, "/7").statusCode() != 503);
+      assertThat(readCatalog(cluster, "/7").body()).contains("Version 2");
+    }
+  }
+
+  @Test
   void entryWithAWithdrawnZoneIsReadAndReplaced(@TempDir Path root) throws Exception {
     try (TestCluster cluster = startCatalogNodes(root)) {
       DocumentStore documents = cluster.getContext("central-1").getComponent(DocumentStore.class);

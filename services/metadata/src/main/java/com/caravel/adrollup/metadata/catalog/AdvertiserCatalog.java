@@ -173,6 +173,7 @@ public final class AdvertiserCatalog {
 
   /** Opens the JSON of advertiser's entry, which has only an id if none was uploaded. */
   public InputStream openEntry(long advertiser) throws IOException, InterruptedException {
+    documents.checkMigrated();
     InputStream content = documents.openDocument(DOCUMENT_KIND, Long.toString(advertiser));
     return content == null
         ? new ByteArrayInputStream(Json.toBytes(AdvertiserEntry.createUnnamed(advertiser)))
@@ -182,6 +183,7 @@ public final class AdvertiserCatalog {
   /** Returns the entries that isVisible accepts, without any name. */
   public List<AdvertiserEntry> listEntries(Predicate<Long> isVisible)
       throws IOException, InterruptedException {
+    documents.checkMigrated();
     return readSummaries(documents.listDocuments(DOCUMENT_KIND), isVisible);
   }
 
