@@ -49,8 +49,6 @@ day by campaign from the cutoff that was at least 70 s old. Each setting ran twi
 
 ## Gain and cost
 
-GAIN_SECTION
-
 **Building.** `bin/benchmark steady` ran one shard at 50,000 events/s on four shared cores, with a period of 60 s. In its last minute, builds took 3.9 µs per event and exports 3.0, with about 200 tables
 of 10,000 rows per period and compilers that were still busy. A period's first table was verified 31 s after its cutoff, and its last after 45 to 48 s. That is one run, before the later work on the builder.
 

@@ -128,6 +128,24 @@ class OpenDayLifecycleTest {
   }
 
   @Test
+  void theShardsAnswerIfTheCutoffDividesALargeCube() {
+    cluster.changeSettings(
+        settings -> settings.with("store_segment_rows", "16000"), Retention.KEEP_ALL);
+    cluster.foldEvents(createEvents(3_000));
+    settleTables();
+    long watermarkMs = cluster.simulation.getTimeMs();
+    cluster.foldEvents(createEvents(3_000), _ -> true, watermarkMs);
+    assertThat(ServingCluster.countServingRows(checkReport(LARGE))).isPositive();
+
+    cluster
+        .listRunningNodes()
+        .forEach(name -> cluster.simulation.await(cluster.getNode(name).store().compact()));
+
+    assertThat(ServingCluster.countServingRows(checkReport(LARGE))).isZero();
+    assertThat(ServingCluster.countServingRows(checkReport(SMALL))).isPositive();
+  }
+
+  @Test
   void aBodyThatArrivesAfterItsCutoffRebuildsOnlyItsOwnTable() {
     long savedAtMs = cluster.simulation.getTimeMs();
     runPeriods(3);

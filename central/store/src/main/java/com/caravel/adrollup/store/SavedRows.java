@@ -49,6 +49,18 @@ public interface SavedRows {
    */
   List<RangeDigests> computeDigests(long dayStartMs, long[] cutoffsMs);
 
+  /**
+   * Returns the rows of a day's segments that span {@code cutoffMs}, which a first use of it reads.
+   * Reads no file.
+   */
+  long countSpanningRows(long dayStartMs, long cutoffMs);
+
+  /**
+   * Returns how many of a day's rows that have a cube {@link #selectLaterWinners} reads raw, over
+   * all advertisers.
+   */
+  long countDividedRows(long dayStartMs, long cutoffMs);
+
   /** Returns the flushed bodies of {@code range}, as raw rows without retractions. */
   ScanSource selectBodies(SavedRange range);
 

@@ -42,17 +42,32 @@ record OpenDay(long dayStartMs, long latestCutoffMs, List<Range> ranges) {
     }
   }
 
+  /** Dividing a row costs far less than reading it in every report. */
+  private static final int SPANNING_ROWS_FACTOR = 32;
+
   static OpenDay createEmpty(long dayStartMs) {
     return new OpenDay(dayStartMs, SavedRange.START_MS, List.of());
   }
 
   /**
    * Returns the digest of the bodies of {@code advertiser} that were saved before {@code cutoffMs},
-   * unless {@code rows} have others than this day knows.
+   * unless {@code rows} have others than this day knows, or the cutoff would make a report read
+   * over {@code maxDividedRows} of its rows raw although they have cubes.
    */
-  Optional<RowDigest> findDigest(SavedRows rows, long advertiser, long cutoffMs) {
+  Optional<RowDigest> findDigest(
+      SavedRows rows, long advertiser, long cutoffMs, long maxDividedRows) {
     List<Range> earlier = listRanges(new SavedRange(SavedRange.START_MS, cutoffMs));
-    return rows.computeChecksum(dayStartMs, cutoffMs) == getEndChecksum(earlier)
+    long advertiserRowCount =
+        earlier.stream()
+            .mapToLong(range -> range.advertisers.getDigest(advertiser).rowCount())
+            .sum();
+    double share =
+        (double) advertiserRowCount
+            / Math.max(1, earlier.stream().mapToLong(range -> range.total.rowCount()).sum());
+    return rows.countSpanningRows(dayStartMs, cutoffMs) <= SPANNING_ROWS_FACTOR * maxDividedRows
+            && share * (double) rows.countDividedRows(dayStartMs, cutoffMs)
+                <= (double) maxDividedRows
+            && rows.computeChecksum(dayStartMs, cutoffMs) == getEndChecksum(earlier)
             && !rows.hasUnflushedBodies(advertiser, dayStartMs, cutoffMs)
         ? Optional.of(
             earlier.stream()

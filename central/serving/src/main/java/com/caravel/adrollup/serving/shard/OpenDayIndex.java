@@ -34,6 +34,14 @@ final class OpenDayIndex {
   /** A time of saving precedes its append, and a fold its flush. */
   private static final int MARGIN_INTERVAL_COUNT = 2;
 
+  /**
+   * The shards' cubes are faster than tables with more raw rows than this share of a full segment,
+   * as a divisor.
+   */
+  private static final int DIVIDED_ROWS_DIVISOR = 16;
+
+  private static final int MIN_DIVIDED_ROWS = 1_000;
+
   /** The result of one update. */
   private record State(CutoffGrid grid, long settledMs, SortedMap<Long, OpenDay> daysByStart) {
     static final State EMPTY =
@@ -105,7 +113,13 @@ final class OpenDayIndex {
     return current.grid.isKept(cutoffMs, Math.max(cutoffMs, day.latestCutoffMs()))
             && hasLocalRows(snapshot, dayStartMs)
             && !snapshot.getRetention().isPurged(advertiser)
-        ? day.findDigest(snapshot.getSavedRows(), advertiser, cutoffMs)
+        ? day.findDigest(
+            snapshot.getSavedRows(),
+            advertiser,
+            cutoffMs,
+            Math.max(
+                MIN_DIVIDED_ROWS,
+                environment.settings().get(StoreSettings.SEGMENT_ROWS) / DIVIDED_ROWS_DIVISOR))
         : Optional.empty();
   }
 

@@ -82,6 +82,34 @@ record ViewSavedRows(StoreView view, ScanTranslator translator) implements Saved
   }
 
   @Override
+  public long countSpanningRows(long dayStartMs, long cutoffMs) {
+    long count = 0;
+    for (Segment segment : listSegments(dayStartMs)) {
+      SavedTimeIndex index = segment.getSavedTimeIndex();
+      count +=
+          index.hasEarlierRows(cutoffMs) && index.hasLaterRows(cutoffMs)
+              ? segment.getMetadata().rows().rowCount()
+              : 0;
+    }
+    return count;
+  }
+
+  @Override
+  public long countDividedRows(long dayStartMs, long cutoffMs) {
+    long count = 0;
+    for (Partition partition : view.version().getDay(dayStartMs)) {
+      long laterCount = 0;
+      long totalCount = 0;
+      for (Segment segment : partition.hasCube() ? partition.segments() : List.<Segment>of()) {
+        laterCount += segment.getSavedTimeIndex().countLaterRows(cutoffMs);
+        totalCount += segment.getMetadata().rows().rowCount();
+      }
+      count += Math.min(laterCount, totalCount - laterCount);
+    }
+    return count;
+  }
+
+  @Override
   public ScanSource selectBodies(SavedRange range) {
     return new Selection(view, request -> BodyPlanner.planScans(view.version(), request, range));
   }

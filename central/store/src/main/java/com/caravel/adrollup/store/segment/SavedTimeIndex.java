@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * For one inside the segment's range the rows are read, and the result is cached. Thread-safe.
  */
 public final class SavedTimeIndex {
-  /** Reports use the last few cutoffs, and an export two more. */
-  private static final int MAX_DIVISION_COUNT = 6;
+  /** A report may ask for the cutoff of each table of a day. */
+  private static final int MAX_DIVISION_COUNT = 32;
 
   private static final int RECENT_CUTOFF_COUNT = 3;
 
@@ -110,6 +110,15 @@ public final class SavedTimeIndex {
     return metadata.maxSavedAtMs() >= cutoffMs;
   }
 
+  public int countLaterRows(long cutoffMs) {
+    if (!hasLaterRows(cutoffMs)) {
+      return 0;
+    }
+    return hasEarlierRows(cutoffMs)
+        ? findDivision(cutoffMs).countLaterRows()
+        : metadata.rows().rowCount();
+  }
+
   public boolean hasSupersededRows() {
     return Sections.isSuperseded(metadata.maxSectionId());
   }
@@ -194,6 +203,7 @@ public final class SavedTimeIndex {
   private final class Division {
     private final long cutoffMs;
     private @Nullable BitSet laterRows;
+    private int laterRowCount;
     private @Nullable Long earlierChecksum;
 
     Division(long cutoffMs) {
@@ -204,8 +214,14 @@ public final class SavedTimeIndex {
     synchronized BitSet getLaterRows() {
       if (laterRows == null) {
         laterRows = readLaterRows();
+        laterRowCount = laterRows.cardinality();
       }
       return laterRows;
+    }
+
+    synchronized int countLaterRows() {
+      var _ = getLaterRows();
+      return laterRowCount;
     }
 
     /** Hashes the side with fewer rows, because the footer has the sum of both. */
