@@ -1,6 +1,7 @@
 /** Loads the events, the catalog and an identity provider's key, once for all tests. */
 
 import { generateKeyPairSync, sign } from "node:crypto";
+import { writeFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import { postJson, runCommand } from "./cluster";
 
@@ -39,6 +40,15 @@ function listEvents(): object[] {
       cost_micros: "9000000000000020000",
       event_time: "2026-03-10T11:00:00+05:30",
     },
+    {
+      event_id: "declared",
+      event_time: "2025-06-01T12:00:00+09:00",
+      type: "viewable",
+      advertiser: FLAT,
+      deal_id: "<b>deal</b>",
+      fee_micros: 7_000_000,
+      latency_micros: 1500,
+    },
     { ...corrected, cost_micros: 2_500_000 },
     { ...corrected, revision: 1, reason: "Refunded" },
     { ...event, event_id: "previous-month", event_time: february },
@@ -60,6 +70,20 @@ function listEvents(): object[] {
       placement: `slot${String(index).padStart(4, "0")}`,
     })),
   ];
+}
+
+async function declareFields(): Promise<void> {
+  const file = `${process.env.ADROLLUP_DATA_DIR}/schema.json`;
+  writeFileSync(
+    file,
+    JSON.stringify({
+      dimensions: { deal_id: { type: "string" } },
+      event_types: { viewable: { metric: "viewables" } },
+      amounts: { fee_micros: { money: true }, latency_micros: { money: false } },
+      metrics: { margin_micros: "revenue_micros - cost_micros - fee_micros" },
+    }),
+  );
+  await runCommand("schema", "apply", file);
 }
 
 /** Makes the cluster trust a new key, and returns a report token that the key has signed. */
@@ -89,6 +113,7 @@ async function createProviderToken(): Promise<string> {
 
 export default async function setUpCluster(): Promise<void> {
   process.env.ADROLLUP_TEST_TOKEN = await createProviderToken();
+  await declareFields();
   const { min_watermark } = await postJson("/v1/events", listEvents());
   await postJson("/v1/catalog", {
     advertisers: [

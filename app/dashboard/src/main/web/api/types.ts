@@ -28,6 +28,7 @@ export interface Report extends Answer {
     shift: { unit: string; amount: number | string };
     unmatched: { from: string; to: string }[];
   };
+  declared_after_start?: { field: string; declared_at: string }[];
   truncated: boolean;
   stats: { elapsed_ms: number };
 }
@@ -42,6 +43,13 @@ export interface ReportJob {
   state: "queued" | "running" | "succeeded" | "failed" | "cancelled";
   progress: number;
   error?: { detail: string };
+}
+
+export interface Schema {
+  event_types: Record<string, { metric: string }>;
+  amounts: Record<string, { money: boolean }>;
+  metrics: Record<string, string | { formula: string }>;
+  declarations: { name: string; kind: string; state: string }[];
 }
 
 export interface CatalogEntry {

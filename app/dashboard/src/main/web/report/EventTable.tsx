@@ -10,7 +10,7 @@ import { navigateTo, useEarlierCursors, useQueryString } from "../navigation";
 import { findCurrency } from "./catalog";
 import { createSelection, listCyclicFilters, type ReportView, useReportView } from "./context";
 import { EventExportButton } from "./ExportControl";
-import { DIMENSIONS, getFieldLabel, METRICS } from "./fields";
+import { AMOUNTS, DIMENSIONS, getFieldLabel, isInMicros, METRICS } from "./fields";
 import { formatMoney, formatValue } from "./format";
 import { createRefreshOptions } from "./queries";
 import { serializeState } from "./state";
@@ -22,11 +22,12 @@ interface RevisionPage {
 
 const REVISIONS_PATH = "/v1/raw/revisions";
 
-const BODY_FIELDS = [
-  "cost_micros",
-  "revenue_micros",
-  ...DIMENSIONS.filter((name) => !["advertiser", "type", "currency"].includes(name)),
-];
+function listBodyFields(): string[] {
+  return [
+    ...AMOUNTS,
+    ...DIMENSIONS.filter((name) => !["advertiser", "type", "currency"].includes(name)),
+  ];
+}
 
 function selectEvents(view: ReportView): object {
   return { ...createSelection(view), ...Object.fromEntries(listCyclicFilters(view)) };
@@ -56,7 +57,7 @@ function createColumn(view: ReportView, field: string): Column<Row> {
     label: getFieldLabel(field),
     isNumeric,
     renderCell: (event) =>
-      isNumeric ? (
+      isInMicros(field) ? (
         formatMoney(String(event[field]), findCurrency(view.entries, event), 6)
       ) : (
         <span className="text">{formatValue(view, field, event[field], event)}</span>
@@ -104,7 +105,7 @@ function RevisionTable({ event }: { event: Row }): ReactNode {
       </p>
       <DataTable
         label="Revisions"
-        columns={["revision", "void", "reason", "saved_at", ...BODY_FIELDS].map((field) =>
+        columns={["revision", "void", "reason", "saved_at", ...listBodyFields()].map((field) =>
           createColumn(view, field),
         )}
         rows={bodies?.length === 0 ? [event] : bodies}
@@ -154,7 +155,7 @@ export function EventTable({
     ...[
       ...(view.advertisers.length > 1 ? ["advertiser"] : []),
       "type",
-      ...BODY_FIELDS,
+      ...listBodyFields(),
       "revision",
     ].map((field) => createColumn(view, field)),
   ];

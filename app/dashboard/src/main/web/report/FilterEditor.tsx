@@ -5,7 +5,7 @@ import { RequestStatus } from "../components/RequestStatus";
 import { OptionSelect, SEARCH_SELECT_PROPERTIES } from "../components/selects";
 import { findName, getNamesById } from "./catalog";
 import { createSelection, type ReportView, useReportView } from "./context";
-import { DIMENSIONS, getFieldLabel, ID_DIMENSIONS } from "./fields";
+import { DIMENSIONS, getFieldLabel, INTEGER_DIMENSIONS } from "./fields";
 import { formatValue } from "./format";
 import { type Filter, OPERATOR_LABELS } from "./state";
 
@@ -17,7 +17,7 @@ export function createFilter(dimension: string): Filter {
     dimension,
     op: "in",
     values: [],
-    ignore_case: !ID_DIMENSIONS.includes(dimension) || undefined,
+    ignore_case: !INTEGER_DIMENSIONS.includes(dimension) || undefined,
   };
 }
 
@@ -40,7 +40,7 @@ export function FilterEditor({
   const [filter, setFilter] = useState(initialFilter);
   const [search, setSearch] = useState("");
   const { dimension } = filter;
-  const hasIds = ID_DIMENSIONS.includes(dimension);
+  const hasIds = INTEGER_DIMENSIONS.includes(dimension);
   const suggestions = useApi<{ values: string[] }>(
     "/v1/suggestions",
     {

@@ -3,6 +3,8 @@ import { CompletenessBanner } from "./CompletenessBanner";
 import { useReportView } from "./context";
 import { EventTable, useEventPage } from "./EventTable";
 import { FilterBar } from "./FilterBar";
+import { getFieldLabel } from "./fields";
+import { formatValue } from "./format";
 import { GroupTable } from "./GroupTable";
 import { createGroupLayout } from "./groups";
 import { Overview, selectChartMetric, useOverviewQueries } from "./Overview";
@@ -24,6 +26,7 @@ export function ReportBody(): ReactNode {
     showsEvents ? null : { ...layout.pageFields, ...totalsFields },
   );
   const events = useEventPage(view, showsEvents);
+  const lateFields = (groups.request.data ?? overview.series.request.data)?.declared_after_start;
   const panel = useRef<HTMLElement>(null);
   // The activated button disappears with the old table, so the focus moves to their container.
   const replaceTable = (changes: Partial<ReportState>): void => {
@@ -40,6 +43,12 @@ export function ReportBody(): ReactNode {
           showsEvents ? events : groups.request,
         ]}
       />
+      {lateFields?.map(({ field, declared_at }) => (
+        <p key={field} className="notice muted">
+          {getFieldLabel(field)} was declared at {formatValue(view, "declared_at", declared_at)}.
+          Earlier events may lack it.
+        </p>
+      ))}
       <Overview {...overview} tableTotals={showsEvents ? undefined : groups.request.data?.totals} />
       <section className="panel" aria-label="Details" ref={panel} tabIndex={-1}>
         {showsEvents ? (

@@ -1,7 +1,8 @@
 import type { UseQueryResult } from "@tanstack/react-query";
 import type { ReactNode } from "react";
-import { ApiError } from "../api/requests";
+import { ApiError, useApi } from "../api/requests";
 import type { Session } from "../api/session";
+import type { Schema } from "../api/types";
 import { RequestStatus } from "../components/RequestStatus";
 import { navigateTo, useQueryString } from "../navigation";
 import { AdvertiserSelect } from "./AdvertiserSelect";
@@ -9,6 +10,7 @@ import { useCalendar } from "./calendar";
 import { restrictCurrencies, useAdvertisers, useCatalogEntries } from "./catalog";
 import { findPreviousStart } from "./comparison";
 import { ReportContext, type ReportView } from "./context";
+import { selectSchema } from "./fields";
 import { RangeControls, ZoneSelect } from "./RangeControls";
 import { ReportBody } from "./ReportBody";
 import { PRESETS, resolveRange, serializeRange } from "./ranges";
@@ -31,6 +33,9 @@ function selectCurrencies(view: ReportView): ReportView {
 }
 
 export function ReportPage({ session }: { session: Session }): ReactNode {
+  const schemaRequest = useApi<Schema>("/v1/schema");
+  selectSchema(schemaRequest.data);
+  const isSchemaSettled = schemaRequest.data !== undefined || isUnavailable(schemaRequest);
   const state = parseState(useQueryString());
   const { catalog, namesById, advertisers } = useAdvertisers(session, state.advertiser);
   const entryRequests = useCatalogEntries(advertisers);
@@ -48,7 +53,7 @@ export function ReportPage({ session }: { session: Session }): ReactNode {
       serializeState({ ...state, advertiser: advertisers.join(" "), offset: "", ...changes }),
     );
   const view =
-    advertisers.length > 0 && isCatalogSettled && calendar
+    advertisers.length > 0 && isCatalogSettled && isSchemaSettled && calendar
       ? selectCurrencies({
           state,
           advertisers,
@@ -90,6 +95,11 @@ export function ReportPage({ session }: { session: Session }): ReactNode {
           >
             Load the catalog
           </button>
+        </p>
+      )}
+      {view && isUnavailable(schemaRequest) && !isForbidden(schemaRequest) && (
+        <p className="notice warning" role="status">
+          The schema is unavailable. Until it loads, the report has only built-in fields.
         </p>
       )}
       {/* Without a refresh of the calendar, Today would keep its date after midnight. */}

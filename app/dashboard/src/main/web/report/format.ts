@@ -2,7 +2,7 @@ import { DateTime, Info } from "luxon";
 import type { Fields, Value } from "../api/types";
 import { findCurrency, findName } from "./catalog";
 import type { ReportView } from "./context";
-import { METRICS } from "./fields";
+import { isInMicros, METRICS } from "./fields";
 
 const TIME_FORMATS: Record<string, string> = {
   minute: "ccc d LLL yyyy, HH:mm ZZ",
@@ -46,7 +46,7 @@ export function formatMetric(
   currency: string | undefined,
 ): string {
   if (metric === "cpc_micros") return formatMoney(value, currency, 4);
-  if (metric.endsWith("_micros")) return formatMoney(value, currency);
+  if (isInMicros(metric)) return formatMoney(value, currency);
   const isRate = metric === "ctr" || metric === "conversion_rate";
   return formatNumber(
     value,
@@ -69,7 +69,7 @@ export function formatValue(
       typeof value === "number" ? value : text,
       findCurrency(entries, row),
     );
-  if (field === "event_time" || field === "saved_at")
+  if (field === "event_time" || field === "saved_at" || field === "declared_at")
     return DateTime.fromISO(text, { zone: calendar.zone }).toFormat("yyyy-LL-dd HH:mm:ss.SSS ZZ");
   const timeFormat = TIME_FORMATS[field];
   if (timeFormat) return DateTime.fromISO(text, { setZone: true }).toFormat(timeFormat);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.caravel.adrollup.cli.input.ValueOptions;
 import com.caravel.adrollup.client.AdEvent;
 import com.caravel.adrollup.model.schema.Schema;
+import com.caravel.adrollup.model.schema.SchemaRules;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
@@ -56,6 +57,26 @@ class JsonRecordSenderTest {
     assertThat(sender.sendRecord(null, EVENT.getBytes(UTF_8)).join().code())
         .isEqualTo("invalid_event_time");
     assertThat(sender.getRejectedCount()).isEqualTo(1);
+  }
+
+  @Test
+  @SuppressWarnings("NullAway") // The record must not reach a producer.
+  void readsTheSchemaBeforeItRejectsAnUnknownField() {
+    ValueOptions options = new ValueOptions();
+    new CommandLine(options).parseArgs("--time-format=epoch_millis");
+    Schema schema = SchemaRules.createSchema("{\"amounts\": {\"fee\": {\"money\": true}}}", 0);
+    JsonRecordSender sender = new JsonRecordSender(options, Schema.BUILT_IN, () -> schema);
+
+    assertThat(
+            sender
+                .sendRecord(null, EVENT.replace("}", ",\"fee\":\"x\"}").getBytes(UTF_8))
+                .join()
+                .code())
+        .isEqualTo("invalid_value");
+    String event = EVENT.replace("}", ",\"fee\":5}");
+    assertThat(sender.parseRecord(event.getBytes(UTF_8)).getEvent())
+        .extracting(AdEvent::toJson)
+        .isEqualTo(event);
   }
 
   private static JsonRecordSender.ParsedRecord parseRecord(String json, String... arguments) {

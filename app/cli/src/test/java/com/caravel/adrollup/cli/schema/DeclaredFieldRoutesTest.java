@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.caravel.adrollup.cli.input.InputOptions;
 import com.caravel.adrollup.client.AdEvent;
 import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.client.EventProducer;
 import com.caravel.adrollup.client.report.ReportClient;
 import com.caravel.adrollup.client.report.ReportField;
@@ -18,11 +19,16 @@ import com.caravel.adrollup.ingest.FieldSampler;
 import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.transport.system.Poller;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -183,6 +189,63 @@ class DeclaredFieldRoutesTest {
   }
 
   @Test
+  void changeOfADeclaredValueReachesTheFeedAndAReportFile() throws Exception {
+    try (ApiClient client = cluster.createCentralClient()) {
+      JsonNode page = fetchChanges(client, "");
+      // The feed may repeat a change.
+      for (int attempt = 0; attempt < 100 && !page.get("changes").isEmpty(); attempt++) {
+        Thread.sleep(100);
+        page = fetchChanges(client, "&cursor=" + page.get("cursor").asText());
+      }
+      assertThat(page.get("changes")).isEmpty();
+      String cursor = page.get("cursor").asText();
+      cluster.sendEvents(
+          "east-1",
+          formatEvent("b", "viewable", "'deal_id': 'd3', 'fee_micros': 4, 'revision': 1"));
+      assertThat(fetchChanges(client, "&cursor=" + cursor).get("changes")).hasSize(1);
+
+      String path =
+          "/v1/reports/"
+              + client
+                  .postJson(
+                      "/v1/reports",
+                      cluster.createRequest(
+                          client,
+                          "'group_by': ['type', 'deal_id'], 'metrics': ['viewables', 'margin_micros']"))
+                  .get("id")
+                  .asText();
+      new Poller(Duration.ofMinutes(1), Duration.ofMillis(50))
+          .waitUntil(
+              "the report has succeeded",
+              () -> client.getJson(path).get("state").asText().equals("succeeded"));
+      assertThat(client.getJson(path).has("declared_after_start")).isTrue();
+      assertThat(client.sendRequest(ApiRequest.of("GET", path + "/download?format=csv")).getText())
+          .contains("type,deal_id,viewables,margin_micros", "viewable,d3,1,-4");
+      for (String format : List.of("parquet", "xlsx", "ndjson")) {
+        assertThat(
+                client
+                    .sendRequest(ApiRequest.of("GET", path + "/download?format=" + format))
+                    .getStatus())
+            .isEqualTo(200);
+      }
+    }
+    cluster.runCommand(0, "reconcile --full");
+  }
+
+  @Test
+  void expiredDayKeepsDeclaredSumsAndRefusesDeclaredDimensions() throws Exception {
+    String sums =
+        "'group_by': ['campaign'],  'metrics': ['events', 'viewables', 'fee_micros', 'view_time_ms']";
+    JsonNode rows = cluster.postRequest("/v1/query", sums).get("rows");
+    cluster.runCommand(0, "statement create" + DATES);
+    cluster.runCommand(0, "retention expire --raw-before 2026-01-21 --yes");
+
+    assertThat(cluster.postRequest("/v1/query", sums).get("rows")).isEqualTo(rows);
+    assertThatThrownBy(() -> cluster.postRequest("/v1/query", ALL_SUMS))
+        .hasMessageContaining("data_expired");
+  }
+
+  @Test
   void openVoidOfADeclaredTypeAndDimensionBlocksAStatement() throws Exception {
     try (ApiClient client = cluster.createCentralClient()) {
       client.postJson(
@@ -197,5 +260,14 @@ class DeclaredFieldRoutesTest {
         .contains("advertiser=1 has 1 events");
     assertThat(cluster.runCommand(0, "correct void-late")).contains("viewables", "-4");
     cluster.runCommand(0, "statement create" + DATES);
+  }
+
+  private static JsonNode fetchChanges(ApiClient client, String parameters) throws Exception {
+    return client.getJson(
+        "/v1/changes?min_watermark="
+            + URLEncoder.encode(
+                client.getJson("/v1/watermark").get("min_watermark").asText(),
+                StandardCharsets.UTF_8)
+            + parameters);
   }
 }
