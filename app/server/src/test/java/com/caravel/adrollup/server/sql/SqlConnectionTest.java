@@ -218,16 +218,19 @@ class SqlConnectionTest {
                 return null;
               });
       try {
-        TestCluster.waitUntil(
-            () -> {
-              String line =
-                  SqlCluster.fetchLines(
-                          connection,
-                          "SELECT count(DISTINCT n), min(n) FROM (SELECT (SELECT count(*) FROM events WHERE campaign <> i) AS n FROM generate_series(100, 115) i) t")
-                      .getFirst();
-              assertThat(line).startsWith("1|");
-              return totals.add(line) && totals.size() == 8;
-            });
+        while (totals.size() < 8) {
+          TestCluster.waitUntil(
+              () -> {
+                assertThat(sender).isNotDone();
+                String line =
+                    SqlCluster.fetchLines(
+                            connection,
+                            "SELECT count(DISTINCT n), min(n) FROM (SELECT (SELECT count(*) FROM events WHERE campaign <> i) AS n FROM generate_series(100, 115) i) t")
+                        .getFirst();
+                assertThat(line).startsWith("1|");
+                return totals.add(line);
+              });
+        }
       } finally {
         isSending.set(false);
       }
