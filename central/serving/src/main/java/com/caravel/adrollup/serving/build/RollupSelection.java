@@ -53,7 +53,7 @@ final class RollupSelection {
 
   private static final double ICEBERG_SIZE_SHARE = 0.25;
 
-  private static final int MIN_RANKING_KEY_COUNT = 8 * Leaf.MAX_KEY_COUNT;
+  private static final int MIN_RANKING_KEY_COUNT = Leaf.MAX_KEY_COUNT;
   private static final double MAX_RANKING_BUDGET_SHARE = 0.6;
 
   private final RollupLattice lattice;

@@ -30,6 +30,11 @@ final class SectionWriter {
   private static final int ICEBERG_KEY_DIVISOR = 32;
 
   private static final int MAX_ICEBERG_LEAF_COUNT = 64;
+
+  /** A partition has few publishers, so its iceberg is smaller than a leaf. */
+  private static final int SMALL_ICEBERG_KEY_DIVISOR = 12;
+
+  private static final int MIN_ICEBERG_KEY_COUNT = 128;
   private static final int MIN_KEYS_PER_ICEBERG_KEY = 6;
 
   private final RowLayout layout;
@@ -165,10 +170,16 @@ final class SectionWriter {
         || choice.section().hasCoarseSums()) {
       return null;
     }
+    long allKeyCount = (long) choice.sizes().keyCounts[id];
+    int minKeyCount =
+        Math.clamp(
+            allKeyCount / SMALL_ICEBERG_KEY_DIVISOR,
+            Math.min(MIN_ICEBERG_KEY_COUNT, limits.leafKeyCount()),
+            limits.leafKeyCount());
     int keyCount =
         Math.clamp(
-            (long) choice.sizes().keyCounts[id] / ICEBERG_KEY_DIVISOR,
-            limits.leafKeyCount(),
+            allKeyCount / ICEBERG_KEY_DIVISOR,
+            minKeyCount,
             MAX_ICEBERG_LEAF_COUNT * limits.leafKeyCount());
     return new HeavyKeys(keyCount, maxEntryCount, choice.section());
   }
