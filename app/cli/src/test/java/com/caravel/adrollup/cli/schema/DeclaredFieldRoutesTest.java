@@ -246,6 +246,27 @@ class DeclaredFieldRoutesTest {
   }
 
   @Test
+  void addsNoDeclaredMoneyOfDifferentCurrencies() throws Exception {
+    cluster.sendEvents(
+        "east-1",
+        formatEvent("a", "viewable", "'fee_micros': 9, 'view_time_ms': 1")
+            .replace("'advertiser': 1", "'advertiser': 2"));
+    try (ApiClient client = cluster.createCentralClient()) {
+      client.postJson(
+          "/v1/catalog",
+          parseJson(
+              "{'advertisers': [{'id': 1, 'currency': 'USD'}, {'id': 2, 'currency': 'JPY'}]}"));
+    }
+    String fields = "'advertiser': [1, 2], 'metrics': ['%s']";
+
+    assertThat(cluster.fetchRows(fields.formatted("view_time_ms"))).isEqualTo("901");
+    for (String metric : List.of("fee_micros", "margin_micros")) {
+      assertThatThrownBy(() -> cluster.fetchRows(fields.formatted(metric)))
+          .hasMessageContaining("currenc");
+    }
+  }
+
+  @Test
   void openVoidOfADeclaredTypeAndDimensionBlocksAStatement() throws Exception {
     try (ApiClient client = cluster.createCentralClient()) {
       client.postJson(

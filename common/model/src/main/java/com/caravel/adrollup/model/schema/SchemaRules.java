@@ -42,6 +42,7 @@ public final class SchemaRules {
           "ad_group_name",
           "creative_name",
           "completeness",
+          "row_type",
           "previous",
           "others",
           "minute",

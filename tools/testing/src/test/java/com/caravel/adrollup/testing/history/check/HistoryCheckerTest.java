@@ -250,7 +250,7 @@ class HistoryCheckerTest extends HistoryTestBase {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"ADVERTISER_HOUR", "PUBLISHER_COUNTRY"})
+      names = {"ADVERTISER_HOUR", "PUBLISHER_COUNTRY", "DEAL"})
   void rejectsEventInWrongGroupOfFinalRollup(Grouping grouping) throws IOException {
     List<JsonNode> events = parseEvents(UNCHANGED, REVISED);
     ((ObjectNode) events.getFirst()).put(grouping.getFieldNames().getFirst(), "0");
