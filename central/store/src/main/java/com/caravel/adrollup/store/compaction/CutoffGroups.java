@@ -35,7 +35,12 @@ public record CutoffGroups(long periodMs, long nowMs, long watermarkMs, int minR
             .values();
   }
 
-  private Key createKey(Partition partition) {
+  /** Returns whether the {@code partitions} that are not small are in more than one set. */
+public boolean dividesLargePartitions(List<Partition> partitions) {
+return periodMs > 0 && partitions.stream().map(this::createKey).filter(key -> !key.equals(Key.SMALL)).distinct().count() > 1;
+}
+
+private Key createKey(Partition partition) {
     if (partition.getRowCount() < minRowCount) {
       return Key.SMALL;
     }

@@ -30,7 +30,10 @@ final class CompactionJobSelector {
   /** Cutoffs keep partitions apart from this share of the largest segment on, as a divisor. */
   private static final int DIVIDED_PARTITION_DIVISOR = 64;
 
-  private final StoreState state;
+  /** The tables of an idle day have reached its last cutoff once it has been stable for this many periods. */
+private static final int DIVIDED_PERIOD_COUNT = 2;
+
+private final StoreState state;
 
   CompactionJobSelector(StoreState state) {
     this.state = state;
@@ -109,7 +112,11 @@ final class CompactionJobSelector {
             return selectBusyJob(partitions, isCubeDue)
                 .or(() -> policy.selectDayBuild(partitions, age));
           }
-          Optional<CompactionJob> rewrite =
+          CutoffGroups groups = createGroups(partitions);
+if (age.stablePeriodCount() < DIVIDED_PERIOD_COUNT && groups.dividesLargePartitions(partitions)) {
+return groups.dividePartitions(partitions).stream().flatMap(group -> policy.selectIdleJob(group, age).stream()).findFirst();
+}
+Optional<CompactionJob> rewrite =
               isWholeDay(partitions) ? policy.selectRewrite(day, age) : Optional.empty();
           return rewrite.or(() -> policy.selectIdleJob(partitions, age));
         });
@@ -127,20 +134,20 @@ final class CompactionJobSelector {
         stablePeriodCount);
   }
 
-  /** An idle day is not divided, because its last cutoff soon follows all of its rows. */
-  private Optional<CompactionJob> selectBusyJob(
-      List<Partition> partitions, Predicate<Partition> isCubeDue) {
-    NodeEnvironment environment = state.getDirectory().environment();
+  private Optional<CompactionJob> selectBusyJob(List<Partition> partitions, Predicate<Partition> isCubeDue) {
     CompactionPolicy policy = state.getLimits().compactionPolicy();
+    return createGroups(partitions).dividePartitions(partitions).stream().flatMap(group -> policy.selectBusyJob(group, isCubeDue).stream()).findFirst();
+  }
+
+  /** A closed day gets no further cutoffs. The {@code partitions} are of one day. */
+  private CutoffGroups createGroups(List<Partition> partitions) {
+    NodeEnvironment environment = state.getDirectory().environment();
     long nowMs = environment.clock().getWallTimeMs();
     return new CutoffGroups(
-            environment.settings().getMillis(StoreSettings.CUTOFF_PERIOD),
-            nowMs,
-            state.getView().progress().watermarksMs().values().stream().reduce(nowMs, Math::min),
-            policy.maxSegmentRows() / DIVIDED_PARTITION_DIVISOR)
-        .dividePartitions(partitions).stream()
-            .flatMap(group -> policy.selectBusyJob(group, isCubeDue).stream())
-            .findFirst();
+        getDayAge(partitions.getFirst().getDayStartMs(), 0).isClosed() ? 0 : environment.settings().getMillis(StoreSettings.CUTOFF_PERIOD),
+        nowMs,
+        state.getView().progress().watermarksMs().values().stream().reduce(nowMs, Math::min),
+        state.getLimits().compactionPolicy().maxSegmentRows() / DIVIDED_PARTITION_DIVISOR);
   }
 
   private static Optional<CompactionJob> selectInGenerations(
