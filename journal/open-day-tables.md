@@ -49,8 +49,22 @@ day by campaign from the cutoff that was at least 70 s old. Each setting ran twi
 
 ## Gain and cost
 
+**Reports.** `bin/benchmark slice` ran the largest advertiser's mix with `store_cutoff_period` on and off, one query at a time, without live events. These are single runs, one after the other, on four cores of a machine
+whose other load varied. All 3,000 pairs of answers were equal.
+
+| Data | Reports | CPU ms: off | On | Report threads: off | On | Rows on the shards: off | On |
+|---|---|---|---|---|---|---|---|
+| Three open days, 6M events, 8 shards | Dashboards | 34 | 33 | 16 | 6.7 | 1,086,000 | 0 |
+| | Ad hoc | 101 | 90 | 73 | 46 | 3,091,000 | 11,000 |
+| 35 days, 16M events, 4 shards | Dashboards | 16 | 28 | 5.6 | 6.6 | 111,000 | 0 |
+| | Ad hoc | 62 | 83 | 46 | 58 | 190,000 | 2,000 |
+
+Scans of open days became 1.6 to 2.4 times cheaper, but **the total CPU time showed no gain at these sizes,** and the second pair was worse. Its run with tables coincided with the machine's highest load, which may explain
+that; it was not repeated. The gain at production's density, which the layout's model puts at 200 cores, is not measured.
+
 **Building.** `bin/benchmark steady` ran one shard at 50,000 events/s on four shared cores, with a period of 60 s. In its last minute, builds took 3.9 µs per event and exports 3.0, with about 200 tables
 of 10,000 rows per period and compilers that were still busy. A period's first table was verified 31 s after its cutoff, and its last after 45 to 48 s. That is one run, before the later work on the builder.
+On 66 machines, the ranges took about 7 µs and 70 bytes per event.
 
 **An event is built into tables four times:** for its period, for 30 minutes, for 6 hours and for the sealed day. Each build reads the shards again. At about 4 µs each, that is five times the
 3 µs that tables were meant to take, or by calculation 7 cores at production's mean rate. With one level less, a report of three open days would open about 75 tables instead of about 30.
@@ -73,7 +87,9 @@ then sealed 32 days of 450,000 events within 80 s of the load's end. There is no
 - **The first run on 66 machines was slower than without tables,** and half of its reports started again. One slow sender kept adding rows while days were sealed. One replica sealed a day alone, its peers
   could not adopt that, and the layout took the seal. When all three sealed again, the layout waited 360 rounds for the other shards' reseals, which were not due. Now a seal needs two
   replicas, the wait ends 6 rounds after the last change, and small days are sealed again for a remainder of 1/256. The simulator had missed it, because its runs allowed 1,200 rounds to settle.
-- The check for unflushed bodies walked the whole memtable in every round, which was 37% of one node's query samples. It now starts from the memtable's earliest time of saving.
+- **In the same run, a report read up to 1.2 billion raw rows** after a replay, because its cutoff divided large partitions. Idle days were not kept apart, which is the likely cause. They now are, and a replica
+  refuses a cutoff that would make a report read over a million raw rows of which it has cubes.
+- The check for unflushed bodies walked the whole memtable in every round, which was 37% of one node's query samples there. It now starts from the memtable's earliest time of saving.
 - Slots first followed the rows of a day's first range, so they changed when that range was joined. They now follow only shares.
 - A purge that left too few rows kept the day's old ranges pending for ever.
 - A table that failed its recount was copied back from its other holder. All copies are now discarded.

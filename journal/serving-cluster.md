@@ -99,5 +99,5 @@ It helps only ranges without an open day.
 
 **Also open,** beside [the gaps in a report's path](serving-routing.md#what-stands-in-the-way):
 
-- Reconciliation does not recount tables. They are verified once, and scrubbed by their checksums.
+- Reconciliation runs do not recount tables. Each node recounts [a sample](open-day-tables.md#open).
 - Archived days do not use tables.

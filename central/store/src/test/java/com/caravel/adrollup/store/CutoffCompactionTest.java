@@ -19,28 +19,43 @@ class CutoffCompactionTest {
   private static final long STEP_MS = 2_000;
 
   @Test
-void anIdleDayJoinsItsPeriodsOnlyOnceTheirTablesShouldExist() {
-StoreFixture fixture = new StoreFixture(1, Settings.DEFAULTS.with(StoreSettings.SEGMENT_ROWS.key(), "4000").with(StoreSettings.ROLLUP_MIN_ROWS.key(), "1"));
-long startMs = fixture.getSimulation().getTimeMs();
-for (int period = 0; period < 2; period++) {
-long nowMs = fixture.getSimulation().getTimeMs();
-List<Event> events = IntStream.range(0, 500).mapToObj(index -> Event.builder("event-" + index, nowMs, EventType.IMPRESSION, 7).build().withSavedAtMs(nowMs)).toList();
-fixture.await(fixture.getStore().fold(List.of(EventBatch.of(events)), Coverage.EMPTY, Map.of("us-east", nowMs)));
-fixture.getSimulation().runFor(PERIOD_MS);
-}
-assertThat(countDividedRows(fixture, startMs + PERIOD_MS)).isZero();
+  void anIdleDayJoinsItsPeriodsOnlyOnceTheirTablesShouldExist() {
+    StoreFixture fixture =
+        new StoreFixture(
+            1,
+            Settings.DEFAULTS
+                .with(StoreSettings.SEGMENT_ROWS.key(), "4000")
+                .with(StoreSettings.ROLLUP_MIN_ROWS.key(), "1"));
+    long startMs = fixture.getSimulation().getTimeMs();
+    for (int period = 0; period < 2; period++) {
+      long nowMs = fixture.getSimulation().getTimeMs();
+      List<Event> events =
+          IntStream.range(0, 500)
+              .mapToObj(
+                  index ->
+                      Event.builder("event-" + index, nowMs, EventType.IMPRESSION, 7)
+                          .build()
+                          .withSavedAtMs(nowMs))
+              .toList();
+      fixture.await(
+          fixture
+              .getStore()
+              .fold(List.of(EventBatch.of(events)), Coverage.EMPTY, Map.of("us-east", nowMs)));
+      fixture.getSimulation().runFor(PERIOD_MS);
+    }
+    assertThat(countDividedRows(fixture, startMs + PERIOD_MS)).isZero();
 
-fixture.getSimulation().runFor(10 * PERIOD_MS);
-assertThat(countDividedRows(fixture, startMs + PERIOD_MS)).isEqualTo(500);
-}
+    fixture.getSimulation().runFor(10 * PERIOD_MS);
+    assertThat(countDividedRows(fixture, startMs + PERIOD_MS)).isEqualTo(500);
+  }
 
-private static long countDividedRows(StoreFixture fixture, long cutoffMs) {
-try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
-return snapshot.getSavedRows().countDividedRows(Grain.DAY.getCellStart(cutoffMs), cutoffMs);
-}
-}
+  private static long countDividedRows(StoreFixture fixture, long cutoffMs) {
+    try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+      return snapshot.getSavedRows().countDividedRows(Grain.DAY.getCellStart(cutoffMs), cutoffMs);
+    }
+  }
 
-@Test
+  @Test
   void aBusyDayMergesAcrossACutoffOnlyOnceItIsOld() {
     assertThat(findLongestRecentSegmentMs("2m")).isLessThanOrEqualTo(PERIOD_MS);
     assertThat(findLongestRecentSegmentMs("0s")).isGreaterThan(PERIOD_MS);

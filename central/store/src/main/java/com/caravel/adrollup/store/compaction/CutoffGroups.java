@@ -36,11 +36,17 @@ public record CutoffGroups(long periodMs, long nowMs, long watermarkMs, int minR
   }
 
   /** Returns whether the {@code partitions} that are not small are in more than one set. */
-public boolean dividesLargePartitions(List<Partition> partitions) {
-return periodMs > 0 && partitions.stream().map(this::createKey).filter(key -> !key.equals(Key.SMALL)).distinct().count() > 1;
-}
+  public boolean dividesLargePartitions(List<Partition> partitions) {
+    return periodMs > 0
+        && partitions.stream()
+                .map(this::createKey)
+                .filter(key -> !key.equals(Key.SMALL))
+                .distinct()
+                .count()
+            > 1;
+  }
 
-private Key createKey(Partition partition) {
+  private Key createKey(Partition partition) {
     if (partition.getRowCount() < minRowCount) {
       return Key.SMALL;
     }

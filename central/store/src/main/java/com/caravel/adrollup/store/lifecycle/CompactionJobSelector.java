@@ -30,10 +30,13 @@ final class CompactionJobSelector {
   /** Cutoffs keep partitions apart from this share of the largest segment on, as a divisor. */
   private static final int DIVIDED_PARTITION_DIVISOR = 64;
 
-  /** The tables of an idle day have reached its last cutoff once it has been stable for this many periods. */
-private static final int DIVIDED_PERIOD_COUNT = 2;
+  /**
+   * The tables of an idle day have reached its last cutoff once it has been stable for this many
+   * periods.
+   */
+  private static final int DIVIDED_PERIOD_COUNT = 2;
 
-private final StoreState state;
+  private final StoreState state;
 
   CompactionJobSelector(StoreState state) {
     this.state = state;
@@ -113,10 +116,13 @@ private final StoreState state;
                 .or(() -> policy.selectDayBuild(partitions, age));
           }
           CutoffGroups groups = createGroups(partitions);
-if (age.stablePeriodCount() < DIVIDED_PERIOD_COUNT && groups.dividesLargePartitions(partitions)) {
-return groups.dividePartitions(partitions).stream().flatMap(group -> policy.selectIdleJob(group, age).stream()).findFirst();
-}
-Optional<CompactionJob> rewrite =
+          if (age.stablePeriodCount() < DIVIDED_PERIOD_COUNT
+              && groups.dividesLargePartitions(partitions)) {
+            return groups.dividePartitions(partitions).stream()
+                .flatMap(group -> policy.selectIdleJob(group, age).stream())
+                .findFirst();
+          }
+          Optional<CompactionJob> rewrite =
               isWholeDay(partitions) ? policy.selectRewrite(day, age) : Optional.empty();
           return rewrite.or(() -> policy.selectIdleJob(partitions, age));
         });
@@ -134,9 +140,12 @@ Optional<CompactionJob> rewrite =
         stablePeriodCount);
   }
 
-  private Optional<CompactionJob> selectBusyJob(List<Partition> partitions, Predicate<Partition> isCubeDue) {
+  private Optional<CompactionJob> selectBusyJob(
+      List<Partition> partitions, Predicate<Partition> isCubeDue) {
     CompactionPolicy policy = state.getLimits().compactionPolicy();
-    return createGroups(partitions).dividePartitions(partitions).stream().flatMap(group -> policy.selectBusyJob(group, isCubeDue).stream()).findFirst();
+    return createGroups(partitions).dividePartitions(partitions).stream()
+        .flatMap(group -> policy.selectBusyJob(group, isCubeDue).stream())
+        .findFirst();
   }
 
   /** A closed day gets no further cutoffs. The {@code partitions} are of one day. */
@@ -144,7 +153,9 @@ Optional<CompactionJob> rewrite =
     NodeEnvironment environment = state.getDirectory().environment();
     long nowMs = environment.clock().getWallTimeMs();
     return new CutoffGroups(
-        getDayAge(partitions.getFirst().getDayStartMs(), 0).isClosed() ? 0 : environment.settings().getMillis(StoreSettings.CUTOFF_PERIOD),
+        getDayAge(partitions.getFirst().getDayStartMs(), 0).isClosed()
+            ? 0
+            : environment.settings().getMillis(StoreSettings.CUTOFF_PERIOD),
         nowMs,
         state.getView().progress().watermarksMs().values().stream().reduce(nowMs, Math::min),
         state.getLimits().compactionPolicy().maxSegmentRows() / DIVIDED_PARTITION_DIVISOR);
