@@ -60,12 +60,11 @@ abstract sealed class Repair permits CubeRemoval, DayRebuild, FileRepair, RowRep
     completedCount += count;
   }
 
-  /** Returns whether a source with the given retention may hold missing events only as rollups. */
-  final boolean requiresStore(Retention source) {
-    return source.rawFloorMs() > source.rollupFloorMs() && lacksFloorOf(source);
-  }
 
-  /** Returns whether this replica cannot yet raise its raw floor to that of source. */
+  /**
+   * Returns whether this replica cannot yet raise its raw floor to that of source. The source then
+   * has no rows for some events of its coverage, so only its whole store may bring that coverage.
+   */
   final boolean lacksFloorOf(Retention source) {
     return source.rawFloorMs() > context.getRetention().rawFloorMs()
         && !context.holdsRetentionBarrier();

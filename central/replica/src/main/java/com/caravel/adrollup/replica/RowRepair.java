@@ -1,5 +1,6 @@
 package com.caravel.adrollup.replica;
 
+
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.replica.ReplicaProtocol.OpenRowsRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.OpenRowsResponse;
@@ -88,7 +89,7 @@ final class RowRepair extends Repair {
   }
 
   private CompletableFuture<Result> copyRows(OpenRowsResponse snapshot) {
-    if (requiresStore(snapshot.retention())) {
+    if (lacksFloorOf(snapshot.retention())) {
       return CompletableFuture.completedFuture(Result.STORE_REQUIRED);
     }
     coverage = snapshot.coverage();
