@@ -60,7 +60,6 @@ abstract sealed class Repair permits CubeRemoval, DayRebuild, FileRepair, RowRep
     completedCount += count;
   }
 
-
   /**
    * Returns whether this replica cannot yet raise its raw floor to that of source. The source then
    * has no rows for some events of its coverage, so only its whole store may bring that coverage.

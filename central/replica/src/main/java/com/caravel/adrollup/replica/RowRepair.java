@@ -1,6 +1,5 @@
 package com.caravel.adrollup.replica;
 
-
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.replica.ReplicaProtocol.OpenRowsRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.OpenRowsResponse;

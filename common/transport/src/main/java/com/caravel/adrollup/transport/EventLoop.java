@@ -48,7 +48,7 @@ public interface EventLoop extends Executor {
 
   /** Returns the threads on which the node's blocking code runs. */
   default Threads getThreads() {
-    return Threads.SYSTEM;
+    return SystemThreads.INSTANCE;
   }
 
   /** Returns the number of tasks that pool runs at the same time. */

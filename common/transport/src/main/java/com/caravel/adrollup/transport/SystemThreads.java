@@ -9,7 +9,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** The threads and the clock of the JVM. */
-final class SystemThreads implements Threads {
+public final class SystemThreads implements Threads {
+  public static final Threads INSTANCE = new SystemThreads();
+
+  private SystemThreads() {}
+
   @Override
   public ThreadFactory createFactory(String name, Kind kind) {
     return switch (kind) {

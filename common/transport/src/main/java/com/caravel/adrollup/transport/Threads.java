@@ -11,7 +11,6 @@ import java.util.concurrent.ThreadFactory;
  * while it holds a monitor or an unfair lock. Thread-safe.
  */
 public interface Threads {
-  Threads SYSTEM = new SystemThreads();
 
   /** What a thread mostly does. */
   enum Kind {

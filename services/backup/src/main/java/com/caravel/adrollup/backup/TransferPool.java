@@ -4,6 +4,7 @@ import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.store.archive.PartScheduler;
 import com.caravel.adrollup.store.archive.PartScheduler.PartConsumer;
 import com.caravel.adrollup.transport.MemoryBudget;
+import com.caravel.adrollup.transport.SystemThreads;
 import com.caravel.adrollup.transport.Threads;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -70,7 +71,7 @@ final class TransferPool implements PartScheduler, AutoCloseable {
     return new TransferPool(
         MAX_COMMAND_STREAM_COUNT,
         Runtime.getRuntime().maxMemory() / COMMAND_HEAP_DIVISOR,
-        Threads.SYSTEM.createFactory(THREAD_NAME, Threads.Kind.COMPUTING),
+        SystemThreads.INSTANCE.createFactory(THREAD_NAME, Threads.Kind.COMPUTING),
         () -> {});
   }
 

@@ -16,7 +16,7 @@ import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.archive.FileObjects;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.transport.Disk;
-import com.caravel.adrollup.transport.Threads;
+import com.caravel.adrollup.transport.SystemThreads;
 import com.caravel.adrollup.transport.system.LocalDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -185,7 +185,7 @@ class BackupTransferTest {
       throws IOException {
     var id = new BackupId(0, 0, previous == null ? 1 : previous.id().sequence() + 1, nodeName);
     String clusterId = storage.topology().clusterId();
-    try (TransferPool pool = TransferPool.createForNode(Threads.SYSTEM, () -> {})) {
+    try (TransferPool pool = TransferPool.createForNode(SystemThreads.INSTANCE, () -> {})) {
       List<BackupManifest.StoredFile> files =
           new BackupWriter(repository, clusterId, id.getAuthor(), previous, pool)
               .addStore(

@@ -3,7 +3,7 @@ package com.caravel.adrollup.billing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.caravel.adrollup.transport.Threads;
+import com.caravel.adrollup.transport.SystemThreads;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +16,7 @@ class PendingComputationsTest {
 
   private final AtomicLong nowMs = new AtomicLong();
   private final PendingComputations<String, String> computations =
-      new PendingComputations<>(Threads.SYSTEM, nowMs::get);
+      new PendingComputations<>(SystemThreads.INSTANCE, nowMs::get);
   private final CompletableFuture<String> slowResult = new CompletableFuture<>();
 
   @AfterEach

@@ -2,7 +2,7 @@ package com.caravel.adrollup.reconcile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.caravel.adrollup.transport.Threads;
+import com.caravel.adrollup.transport.SystemThreads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +19,7 @@ class StatementProgressTest {
   @EnabledOnOs(OS.LINUX)
   void reconciliationHasThePriorityOfTheRequestThatWaitsForIt() throws Exception {
     FutureTask<String> niceValue = new FutureTask<>(StatementProgressTest::readNiceValue);
-    Reconciler.createThreadFactory(Threads.SYSTEM).newThread(niceValue).start();
+    Reconciler.createThreadFactory(SystemThreads.INSTANCE).newThread(niceValue).start();
 
     assertThat(niceValue.get()).isEqualTo(readNiceValue());
   }

@@ -281,8 +281,10 @@ class ChangeRecoveryTest {
 
   @Test
   void corruptionThatABackupFindsIsRepaired() throws Exception {
- // With short flush intervals the day is sealed within seconds, and no backup reads the file again.
- try (BillingCluster cluster = new BillingCluster(root, Map.of("backup_url", storage.toString()))) {
+    // With short flush intervals the day is sealed within seconds, and no backup reads the file
+    // again.
+    try (BillingCluster cluster =
+        new BillingCluster(root, Map.of("backup_url", storage.toString()))) {
       sendEvents(cluster, 0, 100);
       assertTotals(cluster, "central-1", 100);
 

@@ -18,9 +18,13 @@ class BillingRunTest {
   }
 
   /** A cut-off replica returns after its peers have dropped a day's raw rows and rollups. */
- @Test void laggingReplicaTakesNoCoverageWithoutTheRowsOfAnExpiredDay() { assertThat(BillingRun.runSeed(1110).expired()).isTrue(); }
+  @Test
+  void laggingReplicaTakesNoCoverageWithoutTheRowsOfAnExpiredDay() {
+    assertThat(BillingRun.runSeed(1110).expired()).isTrue();
+  }
 
- @Test void seedDeterminesTheOrderOfThreads() {
+  @Test
+  void seedDeterminesTheOrderOfThreads() {
     assertThat(BillingRun.runSeed(1)).isEqualTo(BillingRun.runSeed(1));
   }
 }
