@@ -97,6 +97,21 @@ class UnionCacheTest {
         .isEqualTo(2);
   }
 
+  @Test
+  void secondLargeUnionIsRefusedInsteadOfEvictingTheFirst() throws IOException {
+    TableFile table =
+        buildTable("family", IntStream.range(0, 1_000).mapToObj(id -> "p" + id).toList());
+    Axis placements = new Axis(List.of(Dimension.PUBLISHER, Dimension.PLACEMENT));
+    List<StoredDictionary> members = List.of(new StoredDictionary(table, 0, 2));
+    UnionCache unlimited = new UnionCache(1 << 24);
+    var _ = unlimited.getUnion(placements, members);
+    UnionCache cache = new UnionCache(unlimited.getByteCount() * 6 / 5, 1_000);
+    MergedDictionary first = cache.getUnion(placements, members);
+
+    assertThatThrownBy(() -> cache.getUnion(AXIS, members)).isInstanceOf(ServiceException.class);
+    assertThat(cache.getUnion(placements, members).dictionary()).isSameAs(first.dictionary());
+  }
+
   /** Each publisher has two placements. */
   private TableFile buildTable(String family, List<String> publishers) throws IOException {
     List<Event> events = new ArrayList<>();

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -87,6 +88,11 @@ final class DictionaryUnion {
       translations.put(entry.getKey(), member.translation());
     }
     return Optional.of(new MergedDictionary(current.dictionary(), translations));
+  }
+
+  /** Returns whether most members are of deleted tables. */
+  boolean isObsolete() {
+    return StoredDictionary.areMostlyClosed(List.copyOf(members.keySet()));
   }
 
   boolean hasLostMembers() {

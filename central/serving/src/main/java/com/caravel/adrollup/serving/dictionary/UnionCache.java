@@ -8,6 +8,7 @@ import com.caravel.adrollup.serving.table.TablePartition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,12 @@ public final class UnionCache {
   /** Reports merge smaller dictionaries in a few milliseconds. */
   private static final int MIN_PREPARED_TUPLE_COUNT = 4_096;
 
+  /** A union counts as large from this size, and from the inverse of this share of the cache. */
+  private static final long MIN_LARGE_BYTES = 32 << 20;
+
+  private static final int LARGE_UNION_DIVISOR = 8;
+
+  private final long maxSmallBytes;
   private final long maxBytes;
   private final SequencedMap<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
   private long totalBytes;
@@ -35,8 +42,8 @@ public final class UnionCache {
   private static final class Entry {
     volatile DictionaryUnion union;
 
-    /** The dictionaries that last exceeded the cache. Guarded by this entry. */
-    List<StoredDictionary> oversizedMembers = List.of();
+    /** The dictionaries that last exceeded the cache. Written under this monitor. */
+    volatile List<StoredDictionary> oversizedMembers = List.of();
 
     /** Guarded by the cache. */
     long byteCount;
@@ -47,6 +54,15 @@ public final class UnionCache {
   }
 
   public UnionCache(long maxBytes) {
+    this(maxBytes, Math.min(maxBytes, Math.max(MIN_LARGE_BYTES, maxBytes / LARGE_UNION_DIVISOR)));
+  }
+
+  /**
+   * Creates a cache that never evicts a union above {@code maxSmallBytes}, which takes seconds to
+   * merge. Another must fit beside it, or the two would evict each other for every report.
+   */
+  public UnionCache(long maxBytes, long maxSmallBytes) {
+    this.maxSmallBytes = maxSmallBytes;
     this.maxBytes = maxBytes;
   }
 
@@ -128,10 +144,11 @@ public final class UnionCache {
           && !StoredDictionary.areMostlyClosed(entry.oversizedMembers)) {
         return Optional.empty();
       }
-      boolean fits = entry.union.addMembers(members, maxBytes);
+      long availableBytes = computeAvailableBytes(entry);
+      boolean fits = entry.union.addMembers(members, availableBytes);
       if (!fits && entry.union.hasLostMembers()) {
         entry.union = new DictionaryUnion(key.axis());
-        fits = entry.union.addMembers(members, maxBytes);
+        fits = entry.union.addMembers(members, availableBytes);
       }
       entry.oversizedMembers = fits ? List.of() : List.copyOf(members);
       entry.union = fits ? entry.union : new DictionaryUnion(key.axis());
@@ -144,14 +161,33 @@ public final class UnionCache {
     return entries.computeIfAbsent(key, _ -> new Entry(key.axis()));
   }
 
+  private synchronized long computeAvailableBytes(Entry entry) {
+
+    long pinnedBytes =
+        entries.values().stream()
+            .filter(other -> !other.equals(entry) && isPinned(other))
+            .mapToLong(other -> other.byteCount)
+            .sum();
+    return Math.max(maxSmallBytes, maxBytes - maxSmallBytes - pinnedBytes);
+  }
+
+  private boolean isPinned(Entry entry) {
+    return entry.byteCount > maxSmallBytes && !entry.union.isObsolete();
+  }
+
   private synchronized void recordSize(Key key, Entry entry) {
     if (entry.equals(entries.get(key))) {
       totalBytes -= entry.byteCount;
       entry.byteCount = entry.union.estimateByteSize();
       totalBytes += entry.byteCount;
     }
-    while (totalBytes > maxBytes) {
-      totalBytes -= entries.pollFirstEntry().getValue().byteCount;
+    for (Iterator<Entry> oldest = entries.values().iterator();
+        totalBytes > maxBytes && oldest.hasNext(); ) {
+      Entry other = oldest.next();
+      if (!isPinned(other) && other.oversizedMembers.isEmpty()) {
+        totalBytes -= other.byteCount;
+        oldest.remove();
+      }
     }
   }
 }
