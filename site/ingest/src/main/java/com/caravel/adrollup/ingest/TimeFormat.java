@@ -1,5 +1,7 @@
 package com.caravel.adrollup.ingest;
 
+import java.time.Instant;
+import java.math.BigInteger;
 import com.caravel.adrollup.model.error.ServiceException;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -43,6 +45,10 @@ sealed interface TimeFormat {
 
   /** A count of units, each of which is multiplier / divisor milliseconds. */
   record Epoch(String name, long multiplier, long divisor) implements TimeFormat {
+    // A time outside these years has another unit.
+    private static final long MIN_TIME_MS = Instant.parse("1980-01-01T00:00:00Z").toEpochMilli();
+    private static final long END_TIME_MS = Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
+
     /** A data frame appends .0 to a double, which is exact up to 16 digits of these times. */
     private static final Pattern COUNT = Pattern.compile("(\\d{1,19})(?:(?<!\\d{17})\\.0+)?");
 
@@ -52,12 +58,11 @@ sealed interface TimeFormat {
         return EpochSeconds.parseTime(text);
       }
       Matcher count = COUNT.matcher(text);
-      try {
-        if (count.matches()) {
-          return Math.multiplyExact(Long.parseLong(count.group(1)), multiplier) / divisor;
+      if (count.matches()) {
+        long timeMs = new BigInteger(count.group(1)).multiply(BigInteger.valueOf(multiplier)).divide(BigInteger.valueOf(divisor)).min(BigInteger.valueOf(END_TIME_MS)).longValue();
+        if (timeMs >= MIN_TIME_MS && timeMs < END_TIME_MS) {
+          return timeMs;
         }
-      } catch (ArithmeticException | NumberFormatException _) {
-        throw createMismatch(name);
       }
       throw createMismatch(name);
     }

@@ -113,6 +113,14 @@ class ValueConversionsTest {
         "invalid_parameter", () -> ReadOptions.fromParameters(Map.of(parameter, value)::get));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"epoch_seconds", "epoch_micros"})
+  void namesTheStatedUnitForATimeInAnother(String format) throws IOException {
+    assertThat(FileResult.readFile(HEADER + "a," + NOW_MS + ",7,click\n", Map.of("time_format", format)).getErrors())
+        .singleElement()
+        .matches(error -> error.detail().contains(format));
+  }
+
   @Test
   void mapsValuesOnceInEveryFormat() throws IOException {
     Map<String, String> parameters =
