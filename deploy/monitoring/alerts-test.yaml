@@ -5,6 +5,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{instance="n",job="adrollup"}', values: 1+0x45}
+      - {series: 'adrollup_metadata_can_vote{instance="n",job="adrollup"}', values: 1+0x45}
+      - {series: 'adrollup_metadata_can_vote{instance="m",job="adrollup"}', values: 1+0x45}
       - {series: 'adrollup_ready{instance="n",job="adrollup"}', values: 1+0x45}
       - {series: 'adrollup_watermark_lag_seconds{instance="n",job="adrollup",site="east",group="east"}', values: 1+0x45}
       - {series: 'adrollup_replica_answering{instance="n",job="adrollup",shard="0"}', values: 1+0x45}
@@ -102,7 +104,13 @@ tests:
       - {series: 'adrollup_backup_enabled{instance="n",job="adrollup"}', values: 0+0x45}
       - {series: 'adrollup_backup_reclaim_pending{instance="n",job="adrollup"}', values: 1+0x1450}
       - {series: 'adrollup_reconciliation_differences{instance="n",job="adrollup"}', values: 2+0x250}
+      - {series: 'adrollup_metadata_can_vote{instance="n",job="adrollup"}', values: 1+0x45}
     alert_rule_test:
+      - alertname: MetadataQuorumLost
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Fewer than two metadata voters are available, so statements and catalog uploads fail"}
       - alertname: NodeDown
         eval_time: 45m
         exp_alerts:

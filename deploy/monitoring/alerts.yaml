@@ -219,6 +219,13 @@ groups:
         annotations:
           summary: "Archived rows of {{ $labels.instance }} are missing or corrupt"
 
+      - alert: MetadataQuorumLost
+        expr: sum(adrollup_metadata_can_vote) < 2
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Fewer than two metadata voters are available, so statements and catalog uploads fail"
+
       - alert: ArchiveScrubOverdue
         expr: adrollup_archive_scrub_age_seconds > 2 * adrollup_archive_scrub_interval_seconds
         for: 30m
