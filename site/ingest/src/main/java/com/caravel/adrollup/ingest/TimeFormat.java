@@ -1,9 +1,9 @@
 package com.caravel.adrollup.ingest;
 
-import java.time.Instant;
-import java.math.BigInteger;
 import com.caravel.adrollup.model.error.ServiceException;
+import java.math.BigInteger;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -59,7 +59,12 @@ sealed interface TimeFormat {
       }
       Matcher count = COUNT.matcher(text);
       if (count.matches()) {
-        long timeMs = new BigInteger(count.group(1)).multiply(BigInteger.valueOf(multiplier)).divide(BigInteger.valueOf(divisor)).min(BigInteger.valueOf(END_TIME_MS)).longValue();
+        long timeMs =
+            new BigInteger(count.group(1))
+                .multiply(BigInteger.valueOf(multiplier))
+                .divide(BigInteger.valueOf(divisor))
+                .min(BigInteger.valueOf(END_TIME_MS))
+                .longValue();
         if (timeMs >= MIN_TIME_MS && timeMs < END_TIME_MS) {
           return timeMs;
         }

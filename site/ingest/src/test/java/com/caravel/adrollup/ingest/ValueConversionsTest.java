@@ -116,7 +116,10 @@ class ValueConversionsTest {
   @ParameterizedTest
   @ValueSource(strings = {"epoch_seconds", "epoch_micros"})
   void namesTheStatedUnitForATimeInAnother(String format) throws IOException {
-    assertThat(FileResult.readFile(HEADER + "a," + NOW_MS + ",7,click\n", Map.of("time_format", format)).getErrors())
+    assertThat(
+            FileResult.readFile(
+                    HEADER + "a," + NOW_MS + ",7,click\n", Map.of("time_format", format))
+                .getErrors())
         .singleElement()
         .matches(error -> error.detail().contains(format));
   }
