@@ -9,7 +9,7 @@ beside 15,000 or 20,000 ordinary events a second. All totals were exact.
 | Then 100 a second | 5.4 s, and 147 s in an earlier run with 6.5M copies | 0.4 s |
 | 1% of the events over 400 days | 10 s, in an earlier run on six cores | 1.2 s |
 | 5,000 events a second with eight new random values of 240 bytes | 31 s | 1.5 s |
-| 500 events a second over 4,000 days | 47 s, with the fix for 400 days | 12 to 40 s in three runs; then **6.3 s in one: missed** |
+| 500 events a second over 4,000 days | 47 s, with the fix for 400 days | 12 to 40 s in three runs; then **6.3 and 4.8 s: at the limit** |
 
 ## Many bodies of one identity
 
@@ -30,7 +30,7 @@ Each flush writes a segment for each of its days, so all their merges are due to
 - With 4,000 days a flush synced files for 50 to 90 s, until the next memtable was full. Up to eight threads now write them, which gave 12 s.
 - Selecting jobs then took 44% of the event loop's samples. [Pacing it](options/paced-job-selection.patch), with batches of 256 jobs, gave 17 s and was dropped. The three replicas nearly saturated the four cores in these runs.
 
-- A flush now waits one more interval for each 256 days in its memtable, and job selection skips the days that have not changed. That gave 6.3 s, and 0.5 s at p50, with
+- A flush now waits one more interval for each 256 days in its memtable, and job selection skips the days that have not changed. That gave 6.3 and 4.8 s, and at most 0.5 s at p50, with
   `bin/benchmark steady --event-rate 15000 --batch-size 1000 --backfill-days 4000`, a cold JIT compiler and no reconciliation.
 
 A reconciliation of thousands of changed days is still slow: it passes over the memtable for each. The other cause that remains is one file per day and flush. A segment that may span sparse days would remove it, but is a new format.

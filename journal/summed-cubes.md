@@ -11,14 +11,18 @@ Figures are CPU ns per event on one replica, of single runs. The machine's load 
 | Summed cubes, with remembered plans | 537 | 697 | 224 | 348 |
 | And a faster recount of cubes | 605 | 848 | 240 | 138 |
 | And [the recount of a growing hour from its new rows](incremental-recount.md) | 709 | 973 | 153 | 159 |
+| Before, run again beside the next row | 626 | 1,177 | 237 | 338 |
+| All of it, with provisional cubes, and merges divided at the open day's cutoffs | 637 | 609 | 214 | 226 |
 
 **The price is coarser tables within the day.** These are the mean rows that the plans of reports read, by one, two and three dimensions:
 
-| | From raw rows | Summed |
-|---|---|---|
-| Largest advertiser | 753,000; 6.7M; 11.6M | 709,000; 8.4M; 13.0M |
-| Fourth largest | 197,000; 846,000; 1.27M | 178,000; 1.03M; 1.40M |
-| 51st largest | 24,500; 58,400; 79,500 | 24,500; 59,700; 78,800 |
+| | From raw rows | Summed | Summed, and divided at cutoffs |
+|---|---|---|---|
+| Largest advertiser | 753,000; 6.7M; 11.6M | 709,000; 8.4M; 13.0M | 1.31M; 9.3M; 13.9M |
+| Fourth largest | 197,000; 846,000; 1.27M | 178,000; 1.03M; 1.40M | 268,000; 1.07M; 1.44M |
+| 51st largest | 24,500; 58,400; 79,500 | 24,500; 59,700; 78,800 | 46,500; 70,200; 83,800 |
+
+The last column has 118 segments instead of 47. It applies to the reports that serving tables do not answer.
 
 ## Decisions
 
@@ -33,7 +37,7 @@ from quarter hours, and no finer one. An input without a suitable table supplies
 Where open days have serving tables, only fallbacks and reports over several advertisers read these cubes, and large partitions are always summed.
 
 **A dense flush gets a provisional cube at once,** for the advertisers with 1/32 of its rows or more. Their reports otherwise scan every row that waits for its first merge. At 94,000 events a second for four minutes, side by side,
-the largest advertiser's reports by one dimension read 421,000 rows instead of 1.3M, and its scan took 3.4 ms at p50 instead of 5.4. Merges and cubes rose from 368 to 480 ns, and their recount from 118 to 155. The first table does not include this.
+the largest advertiser's reports by one dimension read 421,000 rows instead of 1.3M, and its scan took 3.4 ms at p50 instead of 5.4. Merges and cubes rose from 368 to 480 ns, and their recount from 118 to 155. Only the first table's last row includes this.
 
 **Declared dimensions take the inventory axis** in tables of their own, with their own directory. The trees, planner and scans needed only a map from a group to its axis. A sixth axis would have widened every row and index entry,
 and levels for up to 64 dimensions would have multiplied the 540 cuboids that a plan compares. The cost is that such a table has no inventory and no second declared dimension.
