@@ -28,8 +28,8 @@ Only the chosen options were built.
 | Run | CPU µs per event | Bytes per event in all copies |
 |---|---|---|
 | Before: 16 simulated shards; 4 real ones | 44 | 68 |
-| 12 machines, 625M events, when the base counted against the rollups' budget | About 3 | About 20 |
-| 48 machines, 30 days of 71M events | 4.0 to build, verify and prepare; 1.8 to index and export | About 40 |
+| 12 machines, 625M events, not quite finished, when the base counted against the rollups' budget | About 3 | About 20 |
+| 48 machines, 30 days of 71M events, some built twice | 4.0 to build, verify and prepare; 1.8 to index and export | About 40 |
 | The slice of 15.6M events, in one JVM | 5.1 | 52 |
 
 The first three rows have other data and machines, so the changes' own gains are not separated. On 48 machines the pending tables followed the seals closely: fewer than three days' worth in each
@@ -55,12 +55,13 @@ production, whose rollups without inventory are far denser than a slice's, so th
 
 ### Harder data
 
-The largest advertiser, 10 days of 500,000 events. These are the same queries on both kinds of data, without those that read an omitted dimension.
+The largest advertiser, 10 days of 500,000 events. These are the same queries on both kinds of data, without those that are left to the shards.
 
 | Data | Bytes per event | Dashboards: plain; hard CPU ms | Ad hoc | Left to the shards: dashboards; ad hoc |
 |---|---|---|---|---|
 | Page URLs, on a million publishers, which are omitted too | 16.7 | 4.9; 3.5 | 16.6; 12.6 | 8%; 49% |
 | Placements that never repeat | 19.5 | 5.3; 4.6 | 18.2; 21.7 | 2%; 31% |
+| Independent dimensions, with a cache of 0.5 GB | 31.4 | 6.2; 14.2 | 18.5; 51.6 | 17%; 35% |
 
 ### Icebergs of partitions
 
@@ -69,7 +70,7 @@ Top placements by day read a thirteenth as many. Those with a campaign filter lo
 
 ## What went wrong
 
-- **The budget included the base,** so a summary at low density had no rollup at all. Excluding it doubled the bytes, and cost about 2 µs.
+- **The budget included the base,** so a summary at low density had no rollup at all. Excluding it is probably most of the difference between the runs on 12 and 48 machines.
 - **One job for each thread used half a core** of four, because jobs wait for pages and disks. There are now four.
 - **Preparing each table by itself** sorted all placements again, in a sixth of the build threads' time. Tables now wait 3 s for others.
 - **Two large unions evicted each other.** With independent dimensions, the benchmark never finished. A large union now stays, and the reports that need a second one use the shards.
