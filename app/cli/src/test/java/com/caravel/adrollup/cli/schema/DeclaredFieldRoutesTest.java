@@ -100,6 +100,16 @@ class DeclaredFieldRoutesTest {
                 .get("values"))
         .isEqualTo(parseJson("['d2']"));
 
+    assertThat(
+            cluster
+                .postRequest(
+                    "/v1/query",
+                    "'group_by': ['campaign', 'line_item'], 'metrics': ['events'], 'names': true")
+                .at("/rows/0")
+                .fieldNames())
+        .toIterable()
+        .containsExactly("campaign", "campaign_name", "line_item", "events");
+
     JsonNode events =
         cluster
             .postRequest(

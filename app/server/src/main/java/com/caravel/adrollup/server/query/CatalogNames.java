@@ -82,7 +82,7 @@ public final class CatalogNames implements ReportNames, AutoCloseable {
   public static Map<Dimension, Integer> findKeyIndexes(ReportQuery query) {
     Map<Dimension, Integer> indexes = new TreeMap<>();
     for (Dimension dimension : query.getGroupDimensions()) {
-      if (dimension.isNumeric()) {
+      if (dimension.hasCatalogNames()) {
         indexes.put(dimension, query.groupBy().indexOf(new DimensionKey(dimension)));
       }
     }

@@ -24,7 +24,7 @@ public interface ReportNames {
   default Optional<ReportColumn> findColumn(ReportQuery query, int keyIndex) {
     if (!query.options().names()
         || !(query.groupBy().get(keyIndex) instanceof DimensionKey(Dimension dimension)
-            && dimension.isNumeric())) {
+            && dimension.hasCatalogNames())) {
       return Optional.empty();
     }
     return Optional.of(

@@ -74,7 +74,7 @@ public record EventColumn(
               dimension.isNumeric() ? SqlType.INT8 : SqlType.TEXT,
               Kind.DIMENSION,
               event -> event.getValue(dimension)));
-      if (dimension.isNumeric() && !dimension.isDeclared()) {
+      if (dimension.hasCatalogNames()) {
         columns.add(
             new EventColumn(
                 name + "_name",

@@ -137,6 +137,11 @@ public final class Dimension implements Comparable<Dimension> {
     return group.isDeclared();
   }
 
+  /** Returns whether the catalog can name the values, which holds for the built-in ids. */
+  public boolean hasCatalogNames() {
+    return isNumeric() && !isDeclared();
+  }
+
   @Override
   public int compareTo(Dimension other) {
     return Integer.compare(number, other.number);
