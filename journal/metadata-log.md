@@ -79,6 +79,14 @@ A small write costs more than before: four rounds among the voters precede its d
 | The second accept; a read's decision of a pending entry | Not by 12 seeds of `LogModelTest`, so each has a scripted case in `MetadataLogTest` |
 | The deletion's check of unbilled amounts | `bin/simulate --billing`, seed 1 |
 
+### Open: a statement that stalled under overload
+
+Two history checks with 9 nodes on 4 saturated cores created no statement after their last kill; the second waited 300 s. The voters were up. The nodes' logs were not kept, so the cause is unknown.
+The same seed at 200 events/s and 20,000 closed-day events, instead of 3,000 and 2,000,000, ran to its end with 11 statements checked. Its faults were of the same kinds, on partly other nodes.
+
+That run logged 109 writes of the change feed's read records that exceeded their 2 s, and 7 failures from competing proposers. One hypothesis is that this contention sustains itself:
+a client changes its proposer after a failure, and `Proposer.MAX_BACKOFF_MS` is 100 ms even if a round takes seconds. Repeat the full load on more cores, and try a backoff in proportion to the round's duration.
+
 ## Report definitions stay outside
 
 The plan was to move them too. They are immutable until cancelled, so they need no order, and their quorum is already two replicas of one shard, which are in two zones. Moving them would cost more than it deletes:
