@@ -43,6 +43,7 @@ public final class SchemaRules {
           "creative_name",
           "completeness",
           "row_type",
+          "constructor",
           "previous",
           "others",
           "minute",

@@ -33,6 +33,7 @@ class SchemaRulesTest {
       {'dimensions': {'country': {'type': 'string'}}} | collides with the built-in field 'country'
       {'dimensions': {'eventid': {'type': 'string'}}} | collides with the built-in field 'event_id'
       {'dimensions': {'row_type': {'type': 'string'}}} | the built-in field 'row_type'
+      {'dimensions': {'constructor': {'type': 'string'}}} | 'constructor'
       {'dimensions': {'dealid': {'type': 'string'}}} | collides with 'deal_id'
       {'dimensions': {'Deal': {'type': 'string'}}} | lower-case
       {'dimensions': {'deal_id': {'type': 'integer'}}} | never changes its type
