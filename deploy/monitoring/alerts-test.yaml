@@ -106,11 +106,6 @@ tests:
       - {series: 'adrollup_reconciliation_differences{instance="n",job="adrollup"}', values: 2+0x250}
       - {series: 'adrollup_metadata_can_vote{instance="n",job="adrollup"}', values: 1+0x45}
     alert_rule_test:
-      - alertname: MetadataQuorumLost
-        eval_time: 45m
-        exp_alerts:
-          - exp_labels: {severity: critical}
-            exp_annotations: {summary: "Fewer than two metadata voters are available, so statements and catalog uploads fail"}
       - alertname: NodeDown
         eval_time: 45m
         exp_alerts:
@@ -256,6 +251,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: n, job: adrollup}
             exp_annotations: {summary: "Archived rows of n are missing or corrupt"}
+      - alertname: MetadataQuorumLost
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Fewer than two metadata voters are available, so statements and catalog uploads fail"}
       - alertname: ArchiveScrubOverdue
         eval_time: 45m
         exp_alerts:
