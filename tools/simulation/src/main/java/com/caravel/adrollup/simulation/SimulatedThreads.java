@@ -4,6 +4,8 @@ import com.caravel.adrollup.transport.Threads;
 import com.caravel.adrollup.transport.Timer;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InaccessibleObjectException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -99,6 +101,12 @@ final class SimulatedThreads implements Threads {
       isRunning = false;
     }
 
+    /** A signalled worker of a pool queues for the lock behind other threads of its process. */
+    private boolean isInsideCondition() {
+      return Arrays.stream(thread.getStackTrace())
+          .anyMatch(frame -> frame.getClassName().endsWith("$ConditionObject"));
+    }
+
     /**
      * Returns null once the thread has ended, or waits for the simulation. A monitor or an unfair
      * lock is a library's, which another simulation holds, so no simulated time may pass meanwhile.
@@ -106,7 +114,9 @@ final class SimulatedThreads implements Threads {
     private @Nullable Runnable pollContinuation() {
       Object blocker = LockSupport.getBlocker(thread);
       boolean awaitsUnfairLock =
-          blocker != null && blocker.getClass().getName().endsWith("Lock$NonfairSync");
+          blocker != null
+              && blocker.getClass().getName().endsWith("Lock$NonfairSync")
+              && !isInsideCondition();
       Thread.State state = thread.getState();
       if (!awaitsUnfairLock && state != Thread.State.BLOCKED && state != Thread.State.RUNNABLE) {
         return null;
@@ -114,7 +124,9 @@ final class SimulatedThreads implements Threads {
       try {
         return Objects.requireNonNull(
             immediateContinuations.poll(LOCK_TIMEOUT_MS, TimeUnit.MILLISECONDS),
-            "A simulated thread has blocked while it holds a monitor or an unfair lock");
+            () ->
+                "A simulated thread has blocked on a monitor or an unfair lock: "
+                    + List.of(thread.getStackTrace()));
       } catch (InterruptedException e) {
         throw new IllegalStateException("The simulation was interrupted", e);
       }

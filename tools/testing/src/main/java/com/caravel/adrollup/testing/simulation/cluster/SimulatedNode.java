@@ -6,6 +6,7 @@ import com.caravel.adrollup.metadata.MetadataLog;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.simulation.InjectedDiskException;
 import com.caravel.adrollup.simulation.SimulatedMachine;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.ShardStore;
@@ -91,8 +92,16 @@ public final class SimulatedNode {
       }
       extension.startComponents(this, archive);
     } catch (IOException | UncheckedIOException e) {
+      if (restartedIntact && !isInjected(e)) {
+        throw new IllegalStateException(getName() + " failed to start on an intact disk", e);
+      }
       machine.kill();
     }
+  }
+
+  private static boolean isInjected(@Nullable Throwable failure) {
+    return failure != null
+        && (failure instanceof InjectedDiskException || isInjected(failure.getCause()));
   }
 
   private void startCentralComponents(NodeEnvironment started) throws IOException {
