@@ -43,7 +43,7 @@ Rows with faults count the reports that were sent to healthy nodes.
 
 ## Second run: commit 237c95b9, seed 29539561
 
-[docs/full-size.md](../docs/full-size.md#results) has its latencies. Since the first run, ad hoc queries yield to dashboards, cold nodes queue instead of refusing,
+The totals of 4,108,000,000 events were exact, and none of 174 checked answers was wrong. At the peak, dashboards' p99 was 0.66 s. Since the first run, ad hoc queries yield to dashboards, cold nodes queue instead of refusing,
 dictionaries project in bulk, and filters are probed in batches. These changes were not run separately at this size. The operator's cut and loss came 12 s later than planned,
 so the table overstates the replay by that much.
 
@@ -127,12 +127,74 @@ of the totals failed. The other run's totals were exact.
 Questions, before 66 machines are used again: are the tables built on disks like those, how long does that take beside ingest and reports, and what does a report then
 cost? Twelve central machines with a quarter of the events give each shard the same rows as at full size.
 
+On commit 83133bec they were built: 13 GB for 730M events. Sealing was the critical path, with 10 of 33 days sealed after 190 s. At 125 reports/s p99 was 0.4 to 1.4 s, and
+18% of 500 reports/s were missed. Answers and totals were not checked.
+
 ## Third run
 
 Questions: with serving tables for sealed and open days, does any report to a healthy node still fail? How many of 500 reports/s and of 1,500 dashboards/s are answered, and what
 do they cost? Do the cheaper ingest path and mirrors carry 5M events/s?
 
+Commit d0865fdf, seed 149797741, was slower than the run without tables. At the peak p50 was 200 ms and p99 5.4 s, and a report read 21M raw rows. Of 500 reports/s, 10 to 37% were
+missed, and 47% at 5M events/s. Its answers and totals were not checked. The causes:
+
+- The layout stopped advancing at a seal that only one replica had, so 731 tables stayed pending.
+- A table that did not match its shards was avoided for one advertiser at a time, which caused 62 restarts of reports a second.
+- A large advertiser's first cube waited 60 s.
+- Days that were sealed during the load were not sealed again.
+- After the replay, merges of idle stores crossed the cutoffs of open days.
+
 ## Fourth run
 
 Question: the third run was slower than the second, partly through defects. With those fixed, do tables of open days gain or lose at this size? Two deployments run side by side on separate
 machines with one seed each: one with the defaults, and one with tables of sealed days only.
+
+Both ran commit 76a74bd5. The defaults had seed 558304409, and [docs/full-size.md](../docs/full-size.md#results) has their latencies. The other, with `store_cutoff_period=0s`, had seed 250268469.
+Both totals were exact, and none of 155 and 175 checked answers was wrong.
+The hosts took about 8% of the first's central CPU time at the median and 5% of the second's, so small differences mean nothing.
+
+| | Defaults | Sealed days only |
+|---|---|---|
+| Peak: mix p99, and ad hoc p99 | 416 and 848 ms | 432 and 976 ms |
+| First 30 s: mix p99 | 1,184 ms | 2,176 ms |
+| Reports to healthy nodes that failed, from the first 30 s to the end of the cut, at 125 reports/s | 0 | 19 |
+| Central cores at the peak, of 384 | 57 | 68 |
+| 500 reports/s, two phases: missed | 0.23 and 0.21% | 0.03 and 0.10% |
+| Replay: mix p99 | 1,152 ms | 592 ms |
+| 425 dashboards/s after the replay: p99, and central cores | 1,216 ms, 161 | 272 ms, 83 |
+| 1,500 dashboards/s: missed | 16.4% | 0.09% |
+| 5M events/s and 500 reports/s: missed | 2.3% | 0.61% |
+
+Tables of open days remove the failures of large ad hoc queries at production's load per core, and stay the default. They lose after a replay: their builds took 30 cores, and fewer
+reports read tables at all, 86% instead of 99%. Why dashboards then cost more than without them is not established.
+
+The one timeout at 125 reports/s was in the replay: 34 days of the largest advertiser by seven keys, ranked by a ratio. At 500 reports/s the query threads took about 100 cores, where the model
+needs 30. Every report still calls all 16 shards.
+
+With the defaults:
+
+Machines' states are averages up to the 90% time. Sending is part of computing. "inf" is a machine that had not finished by the end, or a report without an answer.
+
+| Phase | Took | Limit | Half / 90% / last | Central machines | Site machines | Why the last were last |
+|---|---|---|---|---|---|---|
+| load: 2,500,000,000 events, until acknowledged | 254 s | Modelled: 15 s by the largest site's CPU, about 80 s with drivers and tunnels | 172 / 253 / 254 s, over site machines | 40% computing, 47% idle, 0% disk wait, 12% stolen | 60% computing, 31% idle, 1% disk wait, 8% stolen | us-east-1 (60% computing, 25% idle, 3% disk wait, 12% stolen; busiest threads fold 1.4, http 0.40); us-east-3 (60% computing, 23% idle, 3% disk wait, 14% stolen; busiest threads fold 1.4, http 0.39); eu-west-2 (58% computing, 5% idle, 1% disk wait, 36% stolen; busiest threads fold 0.49, disk 0.17) |
+| load: 2,500,000,000 events, until visible | 278 s |  | 256 / 256 / 278 s, over central machines | 40% computing, 48% idle, 0% disk wait, 12% stolen | 60% computing, 31% idle, 1% disk wait, 8% stolen | central-43 (39% computing, 15% idle, 0% disk wait, 46% stolen; busiest threads fold 1.3, background 0.59); central-1 (53% computing, 44% idle, 0% disk wait, 2% stolen; busiest threads fold 1.5, background 0.49); central-29 (40% computing, 41% idle, 0% disk wait, 19% stolen; busiest threads fold 1.1, background 0.49) |
+| warm-up: 1,500,000 events/s, 125 reports/s | p50 / p99 60 / 1,184 ms; 0% missed |  | 60 / 208 / 2,496 ms | 21% computing, 70% idle, 0% disk wait, 8% stolen | 21% computing, 68% idle, 2% disk wait, 9% stolen | Of the slowest 30 at healthy nodes: dashboard 15, large dashboard 11, ad hoc 2; coordinators central-44 4, central-34 3, central-43 3 |
+| peak: 1,500,000 events/s, 125 reports/s | p50 / p99 59 / 416 ms; 0% missed | Modelled: about 5 ms | 59 / 148 / 2,816 ms | 19% computing, 71% idle, 0% disk wait, 11% stolen | 19% computing, 65% idle, 2% disk wait, 14% stolen | Of the slowest 30 at healthy nodes: large ad hoc 16, ad hoc 6, dashboard 4; coordinators central-39 5, central-35 3, central-47 2 |
+| overload: 1,500,000 events/s, 500 reports/s | p50 / p99 100 / 1,728 ms; 0.23% missed | Modelled: about 5 ms, on about 30 cores | 100 / 272 / inf ms | 44% computing, 42% idle, 0% disk wait, 14% stolen | 19% computing, 68% idle, 2% disk wait, 11% stolen | Of the slowest 30 at healthy nodes: large ad hoc 29, ad hoc 1; coordinators central-47 3, central-38 3, central-19 2 |
+| after overload: 1,500,000 events/s, 125 reports/s | p50 / p99 54 / 432 ms; 0% missed |  | 54 / 148 / 4,224 ms | 25% computing, 65% idle, 0% disk wait, 9% stolen | 19% computing, 71% idle, 2% disk wait, 8% stolen | Of the slowest 30 at healthy nodes: large ad hoc 10, dashboard 7, large dashboard 6; coordinators central-19 4, central-2 4, central-25 2 |
+| slow machines: 1,500,000 events/s, 125 reports/s | p50 / p99 60 / 592 ms; 0% missed |  | 60 / 168 / 4,096 ms | 17% computing, 72% idle, 0% disk wait, 10% stolen | 18% computing, 68% idle, 2% disk wait, 12% stolen | Of the slowest 30 at healthy nodes: large ad hoc 12, billing 12, ad hoc 6; coordinators central-29 3, central-43 3, central-9 2 |
+| after slow machines: 1,500,000 events/s, 125 reports/s | p50 / p99 56 / 376 ms; 0% missed |  | 56 / 144 / 1,216 ms | 20% computing, 69% idle, 0% disk wait, 10% stolen | 19% computing, 73% idle, 2% disk wait, 7% stolen | Of the slowest 30 at healthy nodes: large ad hoc 11, ad hoc 6, billing 6; coordinators central-15 3, central-36 2, central-16 2 |
+| paused central: 1,500,000 events/s, 125 reports/s | p50 / p99 55 / 4,224 ms; 0% missed |  | 55 / 136 / 20,480 ms | 16% computing, 75% idle, 0% disk wait, 8% stolen | 18% computing, 76% idle, 2% disk wait, 5% stolen | Of the slowest 30 at healthy nodes: large ad hoc 18, billing 7, large dashboard 3; coordinators central-19 2, central-47 2, central-44 2 |
+| throttled central: 1,500,000 events/s, 125 reports/s | p50 / p99 52 / 480 ms; 0% missed |  | 52 / 136 / 18,432 ms | 18% computing, 73% idle, 0% disk wait, 9% stolen | 18% computing, 73% idle, 2% disk wait, 7% stolen | Of the slowest 30 at healthy nodes: large ad hoc 18, billing 9, ad hoc 2; coordinators central-7 3, central-48 2, central-2 2 |
+| lossy central: 1,500,000 events/s, 125 reports/s | p50 / p99 49 / 352 ms; 0% missed |  | 49 / 126 / 6,272 ms | 22% computing, 70% idle, 0% disk wait, 9% stolen | 18% computing, 74% idle, 2% disk wait, 6% stolen | Of the slowest 30 at healthy nodes: billing 11, large ad hoc 9, large dashboard 5; coordinators central-22 3, central-11 2, central-44 2 |
+| killed site node: 1,500,000 events/s, 125 reports/s | p50 / p99 51 / 360 ms; 0% missed |  | 51 / 126 / 4,864 ms | 17% computing, 73% idle, 0% disk wait, 10% stolen | 19% computing, 74% idle, 2% disk wait, 5% stolen | Of the slowest 30 at healthy nodes: billing 11, large ad hoc 10, large dashboard 4; coordinators central-34 3, central-11 3, central-22 3 |
+| restarted central: 1,500,000 events/s, 125 reports/s | p50 / p99 57 / 496 ms; 0% missed |  | 57 / 144 / 4,096 ms | 17% computing, 72% idle, 0% disk wait, 11% stolen | 19% computing, 70% idle, 2% disk wait, 10% stolen | Of the slowest 30 at healthy nodes: large ad hoc 11, billing 10, ad hoc 3; coordinators central-30 4, central-45 3, central-46 2 |
+| cut: 234,000,000 events, until acknowledged | 87.9 s |  | 79.2 / 87.9 / 87.9 s, over site machines | 23% computing, 67% idle, 0% disk wait, 10% stolen | 31% computing, 57% idle, 3% disk wait, 9% stolen | us-east-2 (53% computing, 21% idle, 9% disk wait, 16% stolen; busiest threads fold 1.2, disk 0.41); us-east-3 (65% computing, 29% idle, 4% disk wait, 3% stolen; busiest threads fold 1.6, http 0.48); us-east-1 (63% computing, 31% idle, 3% disk wait, 3% stolen; busiest threads fold 1.5, http 0.48; an injected fault) |
+| cut: 234,000,000 events, from the cut's end until visible | 76 s | Modelled: a replay of 29 s, on nine connections with windows of 4 MiB | 74 / 74.0 / 76 s, over central machines | 29% computing, 57% idle, 0% disk wait, 14% stolen | 20% computing, 66% idle, 2% disk wait, 12% stolen | central-17 (43% computing, 35% idle, 0% disk wait, 21% stolen; busiest threads fold 1.3, network 0.38); central-20 (25% computing, 54% idle, 0% disk wait, 21% stolen; busiest threads query 0.52, fold 0.49); central-33 (14% computing, 41% idle, 0% disk wait, 45% stolen; busiest threads fold 0.42, background 0.11) |
+| cut: 1,500,000 events/s, 125 reports/s | p50 / p99 59 / 440 ms; 0% missed |  | 59 / 148 / 11,008 ms | 22% computing, 68% idle, 0% disk wait, 10% stolen | 29% computing, 59% idle, 3% disk wait, 9% stolen | Of the slowest 30 at healthy nodes: large ad hoc 13, billing 10, ad hoc 6; coordinators central-44 3, central-20 3, central-35 2 |
+| replay: 1,500,000 events/s, 125 reports/s | p50 / p99 94 / 1,152 ms; 0.01% missed |  | 94 / 320 / inf ms | 32% computing, 56% idle, 0% disk wait, 12% stolen | 20% computing, 67% idle, 2% disk wait, 11% stolen | Of the slowest 30 at healthy nodes: large ad hoc 19, billing 5, ad hoc 4; coordinators central-17 4, central-47 3, central-3 3 |
+| dashboards: 0 events/s, 425 reports/s | p50 / p99 192 / 1,216 ms; 0.01% missed |  | 192 / 496 / inf ms | 47% computing, 41% idle, 0% disk wait, 12% stolen | 2% computing, 96% idle, 0% disk wait, 2% stolen | Of the slowest 30 at healthy nodes: large dashboard 21, dashboard 9; coordinators central-45 2, central-48 2, central-21 2 |
+| many dashboards: 0 events/s, 1,500 reports/s | p50 / p99 960 / inf ms; 16.4% missed |  | 960 / inf / inf ms | 60% computing, 24% idle, 0% disk wait, 16% stolen | 2% computing, 96% idle, 0% disk wait, 2% stolen | Of the slowest 30 at healthy nodes: large dashboard 20, dashboard 10; coordinators central-45 6, central-20 3, central-44 2 |
+| full mix: 1,500,000 events/s, 500 reports/s | p50 / p99 132 / 1,184 ms; 0.21% missed |  | 132 / 288 / inf ms | 46% computing, 42% idle, 0% disk wait, 12% stolen | 19% computing, 74% idle, 2% disk wait, 6% stolen | Of the slowest 30 at healthy nodes: large ad hoc 28, ad hoc 2; coordinators central-35 2, central-33 2, central-17 2 |
+| high ingest: 5,000,000 events/s, 500 reports/s | p50 / p99 544 / inf ms; 2.3% missed |  | 544 / 1,760 / inf ms | 59% computing, 28% idle, 0% disk wait, 13% stolen | 43% computing, 45% idle, 3% disk wait, 9% stolen | Of the slowest 30 at healthy nodes: large ad hoc 30; coordinators central-8 2, central-44 2, central-32 2 |
