@@ -50,8 +50,9 @@ class DisasterRecoveryTest {
             "0s",
             "log_segment_size",
             "1B",
+            // After a few idle intervals the day is sealed, and the next backup uploads it again.
             "store_flush_interval",
-            "200ms");
+            "3s");
     try (BillingCluster cluster = new BillingCluster(root, settings)) {
       BackupRepository repository = BackupRepository.open(storage.toString());
       sendEvents(cluster, 0, 5_000);
