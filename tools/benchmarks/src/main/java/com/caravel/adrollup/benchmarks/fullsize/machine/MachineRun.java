@@ -87,6 +87,9 @@ public record MachineRun(
           if (stream.sites().contains(context.getSiteMembers())) {
             tasks.startTask(new StreamSender(context, stream, exchange)::sendStream);
           }
+          if (schedule.isCopySender(machine, stream)) {
+            tasks.startTask(new CopySender(context, stream)::sendCopies);
+          }
         }
       }
       tasks.startTask(() -> Schedule.sleepUntil(schedule.getEndMs()));

@@ -28,8 +28,10 @@ public record Phase(
    * Events of the {@code hours} before the phase, sent from its start at the highest rate.
    *
    * @param target a machine whose site receives all of them, or null for the usual distribution
+   * @param copyTarget a machine that sends every hundredth batch to its own site too, or null
    */
-  public record Bulk(long events, double hours, @Nullable String target) {
+  public record Bulk(
+      long events, double hours, @Nullable String target, @Nullable String copyTarget) {
     public Bulk {
       Plan.checkValue(
           events > 0 && hours > 0,
@@ -66,7 +68,8 @@ public record Phase(
             : new Bulk(
                 (long) Math.ceil(bulk.events() * eventScale * timeScale),
                 bulk.hours(),
-                bulk.target()),
+                bulk.target(),
+                bulk.copyTarget()),
         faults.stream().map(fault -> fault.scaleTime(timeScale)).toList(),
         allowsPartial,
         profiled,

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A plan on given machines from a given time. Every machine, and the summary, derives the same
@@ -140,11 +141,19 @@ public final class Schedule {
                     && fromMs < getPhaseEndMs(fault.phaseIndex()));
   }
 
+  /** Returns whether machine sends copies of some batches of stream. */
+  public boolean isCopySender(Machine machine, EventStream stream) {
+    Phase.Bulk bulk = getPhase(stream.phaseIndex()).bulk();
+    String target = bulk == null ? null : bulk.copyTarget();
+    return stream.isBulk() && target != null && findSiteMachine(target).equals(machine);
+  }
+
   private void addStreams(int phaseIndex) {
     Phase phase = getPhase(phaseIndex);
     long startMs = getPhaseStartMs(phaseIndex);
     Phase.Bulk bulk = phase.bulk();
     if (bulk != null) {
+      Optional.ofNullable(bulk.copyTarget()).ifPresent(this::findSiteMachine);
       addStream(
           phaseIndex,
           /* isBulk= */ true,
