@@ -9,6 +9,7 @@ import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.Retention;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -143,6 +144,39 @@ class OpenDayLifecycleTest {
 
     assertThat(ServingCluster.countServingRows(checkReport(LARGE))).isZero();
     assertThat(ServingCluster.countServingRows(checkReport(SMALL))).isPositive();
+  }
+
+  @Test
+  void everyReportReadsTablesDuringAndAfterAReplay() {
+    cluster.changeSettings(
+        settings -> settings.with("store_segment_rows", "16000"), Retention.KEEP_ALL);
+    runPeriods(2);
+    settleTables();
+    long cutMs = cluster.simulation.getTimeMs();
+    List<Event> backlog = createEvents(12_000);
+    cluster.simulation.runFor(2 * PERIOD_MS);
+
+    for (int start = 0; start < backlog.size(); start += 2_000) {
+      List<Event> events = new ArrayList<>(backlog.subList(start, start + 2_000));
+      events.addAll(createEvents(1_500));
+      cluster.foldEvents(events, _ -> true, cutMs);
+      cluster.simulation.runFor(ServingCluster.ROUND_MS);
+      assertThat(ServingCluster.countServingRows(checkReport(LARGE))).isPositive();
+    }
+    cluster.foldEvents(List.of(), _ -> true, cutMs + 2 * PERIOD_MS + 3 * ServingCluster.ROUND_MS);
+    for (int round = 0; round < 10; round++) {
+      cluster.simulation.runFor(ServingCluster.ROUND_MS);
+      assertThat(ServingCluster.countServingRows(checkReport(LARGE))).isPositive();
+    }
+
+    cluster.waitForTables();
+    JsonNode stats = checkReport(LARGE).required("stats");
+    assertThat(
+            stats.required("raw_rows_scanned").asLong()
+                + stats.required("rollup_rows_scanned").asLong())
+        .as("the fresh rows, without the replayed ones")
+        .isLessThanOrEqualTo(6 * 1_500);
+    assertThat(listCutoffs()).anyMatch(cutoffMs -> cutoffMs > cutMs);
   }
 
   @Test

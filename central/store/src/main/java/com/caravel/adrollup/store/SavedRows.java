@@ -50,10 +50,10 @@ public interface SavedRows {
   List<RangeDigests> computeDigests(long dayStartMs, long[] cutoffsMs);
 
   /**
-   * Returns the rows of a day's segments that span {@code cutoffMs}, which a first use of it reads.
-   * Reads no file.
+   * Returns the rows of those segments of a day that span {@code cutoffMs}, and that its next use
+   * would have to read. Reads no file, and waits for no other thread that does.
    */
-  long countSpanningRows(long dayStartMs, long cutoffMs);
+  long countUndividedRows(long dayStartMs, long cutoffMs);
 
   /**
    * Returns how many of a day's rows that have a cube {@link #selectLaterWinners} reads raw, over

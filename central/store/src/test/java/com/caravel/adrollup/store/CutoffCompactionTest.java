@@ -49,6 +49,43 @@ class CutoffCompactionTest {
     assertThat(countDividedRows(fixture, startMs + PERIOD_MS)).isEqualTo(500);
   }
 
+  @Test
+  void aFlushKeepsReplayedRowsApartFromFreshOnes() {
+    StoreFixture fixture =
+        new StoreFixture(1, Settings.DEFAULTS.with(StoreSettings.SEGMENT_ROWS.key(), "4000"));
+    long startMs = fixture.getSimulation().getTimeMs();
+    fixture.getSimulation().runFor(3 * PERIOD_MS);
+    long nowMs = fixture.getSimulation().getTimeMs();
+    List<Event> events =
+        IntStream.range(0, 600)
+            .mapToObj(
+                index ->
+                    Event.builder("event-" + index, startMs + index, EventType.IMPRESSION, 7)
+                        .build()
+                        .withSavedAtMs(index % 3 == 0 ? nowMs : startMs + index % 3 * PERIOD_MS))
+            .toList();
+
+    fixture.await(
+        fixture
+            .getStore()
+            .fold(List.of(EventBatch.of(events)), Coverage.EMPTY, Map.of("us-east", startMs)));
+    fixture.await(fixture.getStore().flush());
+
+    try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+      for (int period = 1; period <= 3; period++) {
+        assertThat(
+                snapshot.getSavedRows().countUndividedRows(startMs, startMs + period * PERIOD_MS))
+            .isZero();
+      }
+      assertThat(
+              snapshot
+                  .getSavedRows()
+                  .computeDigests(startMs, new long[] {startMs, nowMs, nowMs + 1}))
+          .extracting(range -> range.digestsByAdvertiser().firstEntry().getValue().rowCount())
+          .containsExactly(400L, 200L);
+    }
+  }
+
   private static long countDividedRows(StoreFixture fixture, long cutoffMs) {
     try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
       return snapshot.getSavedRows().countDividedRows(Grain.DAY.getCellStart(cutoffMs), cutoffMs);

@@ -6,6 +6,7 @@ import com.caravel.adrollup.model.event.ConflictOrder;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.simulation.Simulation;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,7 +30,9 @@ class SavedRowsTest {
   private static final long DAY_MS = Grain.DAY.getWidthMs();
   private static final int STEP_COUNT = 12;
   private static final long STEP_MS = 100;
-  private static final long FIRST_SAVED_AT_MS = RandomEvents.FIRST_TIME_MS + RandomEvents.SPAN_MS;
+
+  /** It is ahead of the clock, so that flushes and merges keep all cutoffs. */
+  private static final long FIRST_SAVED_AT_MS = Simulation.START_TIME_MS + DAY_MS;
 
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("store.seeds", 12));
@@ -40,7 +43,12 @@ class SavedRowsTest {
   void eachPartEqualsTheModel(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     RandomEvents generator = new RandomEvents(random, seed % 2 == 0);
-    StoreFixture fixture = new StoreFixture(seed, StoreFixture.createSmallSettings(random));
+    StoreFixture fixture =
+        new StoreFixture(
+            seed,
+            StoreFixture.createSmallSettings(random)
+                .with("max_lateness", "7d")
+                .with("store_cutoff_period", seed % 4 < 2 ? "250ms" : "0s"));
     List<Event> events = new ArrayList<>();
     for (int step = 0; step < STEP_COUNT; step++) {
       List<Event> batch = createBatch(generator, step, seed % 3 == 0, random);

@@ -18,6 +18,8 @@ public enum WorkerPool {
    * lack of tables causes must not delay them.
    */
   TABLE_BUILD,
+  /** The further threads of a backlog of serving tables. They yield the cores to reports. */
+  TABLE_BACKLOG,
   /** Reading a shard's rows for the serving tables of any node. */
   TABLE_EXPORT,
   /** Compaction, scrubbing and other work that no client waits for. */

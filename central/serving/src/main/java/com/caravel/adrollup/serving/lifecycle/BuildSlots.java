@@ -15,7 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Admits a node's builds, verifications and copies, by their number and their heap, and runs their
  * work on a bounded number of threads. Jobs mostly wait for other nodes, so there are several for
  * each thread. Those that extend open days have a <i>lane</i> of their own, so that no backlog
- * delays them. Confined to the event loop.
+ * delays them. In the other lane only one thread has normal priority, so a backlog neither slows
+ * reports nor starves. Confined to the event loop.
  */
 final class BuildSlots {
   private static final int LANE_COUNT = 2;
@@ -39,8 +40,8 @@ final class BuildSlots {
   private final long maxBytes = MemoryBudget.TABLE_BUILDS.getBytes();
   private final EventLoop loop;
   private final int laneThreadCount;
-  private final Lane newestLane = new Lane();
-  private final Lane otherLane = new Lane();
+  private final Lane newestLane = new Lane(WorkerPool.TABLE_BUILD);
+  private final Lane otherLane = new Lane(WorkerPool.TABLE_BACKLOG);
 
   /** The threads of both lanes, and their helpers. */
   private final AtomicInteger threadCount = new AtomicInteger();
@@ -76,18 +77,18 @@ final class BuildSlots {
   /**
    * Runs part of a job on a further thread if few are busy, and otherwise drops it. Thread-safe.
    */
-  private void offerHelper(Runnable task) {
+  private void offerHelper(WorkerPool pool, Runnable task) {
     if (threadCount.incrementAndGet() > laneThreadCount) {
       threadCount.decrementAndGet();
       return;
     }
-    var _ = runCounted(Executors.callable(task, true));
+    var _ = runCounted(pool, Executors.callable(task, true));
   }
 
   /** Runs a task that {@link #threadCount} already includes. */
-  private <T> CompletableFuture<T> runCounted(Callable<T> task) {
+  private <T> CompletableFuture<T> runCounted(WorkerPool pool, Callable<T> task) {
     return loop.offload(
-        WorkerPool.TABLE_BUILD,
+        pool,
         () -> {
           try {
             return task.call();
@@ -99,9 +100,19 @@ final class BuildSlots {
 
   /** The jobs of one priority. */
   final class Lane {
-    private final Queue<Runnable> waitingTasks = new ArrayDeque<>();
+    private final WorkerPool extraPool;
+
+    /** Each gets whether it has the first thread. */
+    private final Queue<CompletableFuture<Boolean>> waitingTasks = new ArrayDeque<>();
+
     private int jobCount;
     private int runningTaskCount;
+    private boolean isFirstThreadBusy;
+
+    /** {@code extraPool} has the lane's threads besides its first. */
+    private Lane(WorkerPool extraPool) {
+      this.extraPool = extraPool;
+    }
 
     /** Admits a job if there is room. The lane's first job is admitted whatever its size. */
     boolean tryAcquire(long heapBytes) {
@@ -123,26 +134,31 @@ final class BuildSlots {
     <T> CompletableFuture<T> runTask(Callable<T> task) {
       CompletableFuture<Boolean> turn = new CompletableFuture<>();
       CompletableFuture<T> result =
-          turn.thenCompose(_ -> runCounted(task))
-              .whenComplete(
-                  (_, _) -> {
-                    runningTaskCount--;
-                    startNextTask();
-                  });
-      waitingTasks.add(() -> turn.complete(true));
+          turn.thenCompose(
+              hasFirstThread ->
+                  runCounted(hasFirstThread ? WorkerPool.TABLE_BUILD : extraPool, task)
+                      .whenComplete(
+                          (_, _) -> {
+                            runningTaskCount--;
+                            isFirstThreadBusy &= !hasFirstThread;
+                            startNextTask();
+                          }));
+      waitingTasks.add(turn);
       startNextTask();
       return result;
     }
 
     Executor getHelpers() {
-      return BuildSlots.this::offerHelper;
+      return task -> offerHelper(extraPool, task);
     }
 
     private void startNextTask() {
       if (runningTaskCount < laneThreadCount && !waitingTasks.isEmpty()) {
         runningTaskCount++;
         threadCount.incrementAndGet();
-        waitingTasks.remove().run();
+        boolean hasFirstThread = !isFirstThreadBusy;
+        isFirstThreadBusy = true;
+        waitingTasks.remove().complete(hasFirstThread);
       }
     }
   }

@@ -34,8 +34,8 @@ record RangePlanner(
    * One range's rows.
    *
    * @param sealsByShard omits the shards without any
-   * @param isNewest whether it ends with a single period, and so extends the day instead of joining
-   *     ranges
+   * @param isNewest whether it ends with one of the last periods, and so is neither a join nor part
+   *     of the backlog after a replay
    */
   record PlannedRange(SavedRange saved, SortedMap<Integer, Seal> sealsByShard, boolean isNewest) {
     long countRows() {
@@ -78,7 +78,7 @@ record RangePlanner(
       if (seals.isEmpty()) {
         return Optional.empty();
       }
-      PlannedRange range = new PlannedRange(saved, seals.get(), !grid.isJoined(timeMs, cutoffMs));
+      PlannedRange range = new PlannedRange(saved, seals.get(), grid.isRecent(endMs, cutoffMs));
       // Rows after a closed day's last range would make reports divide its sealed segments.
       boolean isLast = endMs == grid.getFinalCutoffMs(dayStartMs) && !ranges.isEmpty();
       if (range.countRows()

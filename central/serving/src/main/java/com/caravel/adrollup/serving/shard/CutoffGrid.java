@@ -81,15 +81,14 @@ public record CutoffGrid(long periodMs, long maxLatenessMs) {
     return findEndMs(timeMs, findJoinedLevel(timeMs, latestCutoffMs));
   }
 
-  /** Returns whether {@link #findJoinedEndMs} is that of a wider interval than a period. */
-  public boolean isJoined(long timeMs, long latestCutoffMs) {
-    return findJoinedLevel(timeMs, latestCutoffMs) + 1 < PERIOD_COUNTS.length;
+  /** Returns whether {@code cutoffMs} is too close to {@code latestCutoffMs} to end a join. */
+  public boolean isRecent(long cutoffMs, long latestCutoffMs) {
+    return cutoffMs + JOIN_DELAY_PERIOD_COUNT * periodMs > latestCutoffMs;
   }
 
   private int findJoinedLevel(long timeMs, long latestCutoffMs) {
     int level = 0;
-    while (level + 1 < PERIOD_COUNTS.length
-        && findEndMs(timeMs, level) + JOIN_DELAY_PERIOD_COUNT * periodMs > latestCutoffMs) {
+    while (level + 1 < PERIOD_COUNTS.length && isRecent(findEndMs(timeMs, level), latestCutoffMs)) {
       level++;
     }
     return level;

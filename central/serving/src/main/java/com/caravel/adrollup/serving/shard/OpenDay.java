@@ -42,8 +42,11 @@ record OpenDay(long dayStartMs, long latestCutoffMs, List<Range> ranges) {
     }
   }
 
-  /** Dividing a row costs far less than reading it in every report. */
-  private static final int SPANNING_ROWS_FACTOR = 32;
+  /**
+   * Dividing a row costs less than reading it in every report, but the reports wait for it. Larger
+   * divisions are left to updates of the index, and to merges.
+   */
+  private static final int UNDIVIDED_ROWS_FACTOR = 16;
 
   static OpenDay createEmpty(long dayStartMs) {
     return new OpenDay(dayStartMs, SavedRange.START_MS, List.of());
@@ -64,7 +67,7 @@ record OpenDay(long dayStartMs, long latestCutoffMs, List<Range> ranges) {
     double share =
         (double) advertiserRowCount
             / Math.max(1, earlier.stream().mapToLong(range -> range.total.rowCount()).sum());
-    return rows.countSpanningRows(dayStartMs, cutoffMs) <= SPANNING_ROWS_FACTOR * maxDividedRows
+    return rows.countUndividedRows(dayStartMs, cutoffMs) <= UNDIVIDED_ROWS_FACTOR * maxDividedRows
             && share * (double) rows.countDividedRows(dayStartMs, cutoffMs)
                 <= (double) maxDividedRows
             && rows.computeChecksum(dayStartMs, cutoffMs) == getEndChecksum(earlier)

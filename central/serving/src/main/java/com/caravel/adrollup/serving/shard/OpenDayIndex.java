@@ -38,7 +38,7 @@ final class OpenDayIndex {
    * The shards' cubes are faster than tables with more raw rows than this share of a full segment,
    * as a divisor.
    */
-  private static final int DIVIDED_ROWS_DIVISOR = 16;
+  private static final int DIVIDED_ROWS_DIVISOR = 64;
 
   private static final int MIN_DIVIDED_ROWS = 1_000;
 

@@ -1,7 +1,10 @@
 package com.caravel.adrollup.store.compaction;
 
+import com.caravel.adrollup.store.SavedRange;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Partition;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +23,9 @@ import java.util.stream.Collectors;
 public record CutoffGroups(long periodMs, long nowMs, long watermarkMs, int minRowCount) {
   /** Tables that lag further behind make reports read the raw rows of a merged segment. */
   private static final int KEPT_CUTOFF_COUNT = 6;
+
+  /** A flush's part has at least this share of {@code minRowCount}, as a divisor. */
+  private static final int FLUSHED_PART_DIVISOR = 8;
 
   private record Key(long period, boolean spansCutoff) {
     static final Key SMALL = new Key(Long.MIN_VALUE, false);
@@ -44,6 +50,29 @@ public record CutoffGroups(long periodMs, long nowMs, long watermarkMs, int minR
                 .distinct()
                 .count()
             > 1;
+  }
+
+  /**
+   * Returns consecutive ranges of all times of saving, in each of which a flush writes its own
+   * segments. A replay's rows would otherwise share them with fresh ones, across several cutoffs.
+   *
+   * @param sampledTimesMs the times of saving of every {@code step}-th row
+   */
+  public List<SavedRange> divideFlush(long[] sampledTimesMs, int step) {
+    List<SavedRange> ranges = new ArrayList<>();
+    long[] timesMs = periodMs == 0 ? new long[0] : Arrays.stream(sampledTimesMs).sorted().toArray();
+    int minSampleCount = Math.max(1, minRowCount / FLUSHED_PART_DIVISOR / step);
+    long fromMs = SavedRange.START_MS;
+    for (int index = minSampleCount, start = 0; index <= timesMs.length - minSampleCount; index++) {
+      if (index - start >= minSampleCount
+          && findPeriod(timesMs[index - 1]) < findPeriod(timesMs[index])) {
+        ranges.add(new SavedRange(fromMs, findPeriod(timesMs[index]) * periodMs));
+        fromMs = ranges.getLast().toMs();
+        start = index;
+      }
+    }
+    ranges.add(new SavedRange(fromMs, Long.MAX_VALUE));
+    return ranges;
   }
 
   private Key createKey(Partition partition) {

@@ -115,7 +115,7 @@ final class CompactionJobSelector {
             return selectBusyJob(partitions, isCubeDue)
                 .or(() -> policy.selectDayBuild(partitions, age));
           }
-          CutoffGroups groups = createGroups(partitions);
+          CutoffGroups groups = createGroups(partitions.getFirst().getDayStartMs());
           if (age.stablePeriodCount() < DIVIDED_PERIOD_COUNT
               && groups.dividesLargePartitions(partitions)) {
             return groups.dividePartitions(partitions).stream()
@@ -143,17 +143,17 @@ final class CompactionJobSelector {
   private Optional<CompactionJob> selectBusyJob(
       List<Partition> partitions, Predicate<Partition> isCubeDue) {
     CompactionPolicy policy = state.getLimits().compactionPolicy();
-    return createGroups(partitions).dividePartitions(partitions).stream()
+    return createGroups(partitions.getFirst().getDayStartMs()).dividePartitions(partitions).stream()
         .flatMap(group -> policy.selectBusyJob(group, isCubeDue).stream())
         .findFirst();
   }
 
-  /** A closed day gets no further cutoffs. The {@code partitions} are of one day. */
-  private CutoffGroups createGroups(List<Partition> partitions) {
+  /** Returns the cutoffs of the day of {@code timeMs}. A closed one gets no further ones. */
+  CutoffGroups createGroups(long timeMs) {
     NodeEnvironment environment = state.getDirectory().environment();
     long nowMs = environment.clock().getWallTimeMs();
     return new CutoffGroups(
-        getDayAge(partitions.getFirst().getDayStartMs(), 0).isClosed()
+        getDayAge(Grain.DAY.getCellStart(timeMs), 0).isClosed()
             ? 0
             : environment.settings().getMillis(StoreSettings.CUTOFF_PERIOD),
         nowMs,

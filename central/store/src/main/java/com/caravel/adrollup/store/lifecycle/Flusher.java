@@ -4,6 +4,8 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.SavedRange;
+import com.caravel.adrollup.store.compaction.CutoffGroups;
 import com.caravel.adrollup.store.compaction.PartitionWriter;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
@@ -50,7 +52,9 @@ final class Flusher {
 
   private static final int MIN_DAYS_PER_TASK = 32;
 
-  private record Plan(WorkerPool pool, List<Callable<List<Partition>>> tasks) {}
+  private static final int MAX_SAMPLE_COUNT = 4096;
+
+  private record Task(WorkerPool pool, Callable<List<Partition>> writer) {}
 
   private final StoreState state;
   private final Consumer<List<Partition>> flushListener;
@@ -209,63 +213,88 @@ final class Flusher {
     int purgedCount = frozenPurgedCount;
     StoreDirectory directory = selectDirectory();
     EventLoop loop = state.getLoop();
-    double minTaskRows =
-        TASK_SIZE_MARGIN * state.getLimits().compactionPolicy().getLargeSegmentRows();
-    int taskCount =
-        Math.clamp(
-            (long) (memtable.getRowCount() / minTaskRows), 1, loop.getParallelism(WorkerPool.FOLD));
+    CutoffGroups cutoffs = new CompactionJobSelector(state).createGroups(memtable.getMaxTimeMs());
     List<Partition> partitions = new ArrayList<>();
-    return loop.offload(
-            WorkerPool.FOLD, () -> planTasks(directory, memtable, taskCount, purgedCount))
+    return loop.offload(WorkerPool.FOLD, () -> planTasks(directory, memtable, cutoffs, purgedCount))
         .thenCompose(
-            plan ->
+            tasks ->
                 Futures.collectAll(
-                    plan.tasks().stream()
-                        .map(task -> loop.offload(plan.pool(), task).thenApply(partitions::addAll))
+                    tasks.stream()
+                        .map(
+                            task ->
+                                loop.offload(task.pool(), task.writer())
+                                    .thenApply(partitions::addAll))
                         .toList()))
         .handle((_, failure) -> failure == null || reportFailure(failure))
         .thenCompose(
             written -> written ? commitFlush(memtable, partitions) : discardPartitions(partitions));
   }
 
-  /**
-   * Sorts memtable, and returns tasks that each write one time range of it: up to taskCount, and
-   * more if it has many days.
-   */
-  private Plan planTasks(
-      StoreDirectory directory, MemtableView memtable, int taskCount, int purgedCount)
-      throws IOException {
+  /** Sorts memtable, and returns the tasks that write it. */
+  private List<Task> planTasks(
+      StoreDirectory directory, MemtableView memtable, CutoffGroups cutoffs, int purgedCount) {
     Dictionary dictionary = memtable.getDictionary();
     if (dictionary != state.getView().active().getDictionary()) {
       convertDictionary(dictionary);
     }
     List<RowRun> runs = memtable.createRuns(null, Long.MIN_VALUE, Long.MAX_VALUE);
+    int step = (int) Math.ceilDiv(memtable.getRowCount(), MAX_SAMPLE_COUNT);
+    List<SavedRange> ranges = cutoffs.divideFlush(memtable.sampleSavedTimes(step), step);
+    List<Task> tasks = new ArrayList<>();
+    for (SavedRange saved : ranges) {
+      List<RowRun> savedRuns = ranges.size() == 1 ? runs : MemtableView.selectRuns(runs, saved);
+      if (!savedRuns.isEmpty()) {
+        tasks.addAll(planRange(directory, memtable, saved, savedRuns, purgedCount));
+      }
+    }
+    return tasks;
+  }
+
+  /**
+   * Returns tasks that each write one time range of {@code runs}, which are the rows of memtable in
+   * {@code saved}: up to one for each core, and more if they have many days.
+   */
+  private List<Task> planRange(
+      StoreDirectory directory,
+      MemtableView memtable,
+      SavedRange saved,
+      List<RowRun> runs,
+      int purgedCount) {
+    Dictionary dictionary = memtable.getDictionary();
+    long rowCount = RowRun.countRows(runs);
+    double minTaskRows =
+        TASK_SIZE_MARGIN * state.getLimits().compactionPolicy().getLargeSegmentRows();
+    int taskCount =
+        Math.clamp(
+            (long) (rowCount / minTaskRows), 1, state.getLoop().getParallelism(WorkerPool.FOLD));
     NavigableSet<Long> boundariesMs = SegmentBoundaries.findDenseRanges(runs);
     NavigableSet<Long> taskEndsMs =
-        SegmentBoundaries.findQuantiles(
-            runs, (int) Math.ceilDiv(memtable.getRowCount(), taskCount));
+        SegmentBoundaries.findQuantiles(runs, (int) Math.ceilDiv(rowCount, taskCount));
     taskEndsMs.add(Long.MAX_VALUE);
     boundariesMs.addAll(taskEndsMs);
     DigestAccumulator digests = new DigestAccumulator(boundariesMs);
-    memtable.addDigests(digests);
+    memtable.addDigests(digests, saved);
     List<Long> dayGroupEndsMs = divideDays(digests.getDigests());
     taskEndsMs.addAll(dayGroupEndsMs);
-    List<Callable<List<Partition>>> tasks = new ArrayList<>();
+    WorkerPool pool = dayGroupEndsMs.isEmpty() ? WorkerPool.FOLD : WorkerPool.DISK;
+    List<Task> tasks = new ArrayList<>();
     for (long toMs : taskEndsMs) {
       List<RowRun> taskRuns =
           RowRun.sliceRuns(
               runs, Objects.requireNonNullElse(taskEndsMs.lower(toMs), Long.MIN_VALUE), toMs);
       tasks.add(
-          () -> {
-            try (PartitionWriter writer = new PartitionWriter(directory)) {
-              return writer.finishPartitions(
-                  writer.writeSegments(dictionary, taskRuns, boundariesMs, digests).stream()
-                      .map(segment -> new Partition(List.of(segment), null, purgedCount))
-                      .toList());
-            }
-          });
+          new Task(
+              pool,
+              () -> {
+                try (PartitionWriter writer = new PartitionWriter(directory)) {
+                  return writer.finishPartitions(
+                      writer.writeSegments(dictionary, taskRuns, boundariesMs, digests).stream()
+                          .map(segment -> new Partition(List.of(segment), null, purgedCount))
+                          .toList());
+                }
+              }));
     }
-    return new Plan(dayGroupEndsMs.isEmpty() ? WorkerPool.FOLD : WorkerPool.DISK, tasks);
+    return tasks;
   }
 
   /**

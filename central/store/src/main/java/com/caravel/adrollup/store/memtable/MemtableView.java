@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.memtable;
 
 import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.store.SavedRange;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.dictionary.Dictionary;
@@ -16,6 +17,7 @@ import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that a {@link Memtable} had at one moment. Immutable and thread-safe. */
@@ -56,6 +58,11 @@ public final class MemtableView {
   /** Returns the earliest time of a row. There must be one. */
   public long getMinTimeMs() {
     return totals.minTimeMs();
+  }
+
+  /** Returns the latest time of a row. There must be one. */
+  public long getMaxTimeMs() {
+    return totals.maxTimeMs();
   }
 
   public Memtable getMemtable() {
@@ -116,6 +123,11 @@ public final class MemtableView {
 
   /** Adds all rows to digests, with the weights of their sections. */
   public void addDigests(DigestAccumulator digests) {
+    addDigests(digests, SavedRange.SEALED);
+  }
+
+  /** Adds the rows that {@link #selectRuns} keeps for {@code saved}. */
+  public void addDigests(DigestAccumulator digests, SavedRange saved) {
     int[] sectionIds = sections.listSections().toArray();
     sections.forEachRun(
         (sectionIndex, reference, count) -> {
@@ -123,13 +135,47 @@ public final class MemtableView {
           RowBuffer rows = Memtable.getChunk(chunks, reference);
           int firstRow = Memtable.getChunkRow(reference);
           for (int row = firstRow; row < firstRow + count; row++) {
-            digests.addRow(
-                keys.get(row) >> RowBuffer.KEY_HASH_BITS,
-                keys.get(keys.capacity() / 2 + row),
-                rows.getSavedAtMs(row),
-                sectionIds[sectionIndex]);
+            if (isSelected(saved, sectionIds[sectionIndex], rows.getSavedAtMs(row))) {
+              digests.addRow(
+                  keys.get(row) >> RowBuffer.KEY_HASH_BITS,
+                  keys.get(keys.capacity() / 2 + row),
+                  rows.getSavedAtMs(row),
+                  sectionIds[sectionIndex]);
+            }
           }
         });
+  }
+
+  /** Returns the times of saving of every {@code step}-th row. */
+  public long[] sampleSavedTimes(int step) {
+    LongStream.Builder timesMs = LongStream.builder();
+    int row = 0;
+    for (int chunk = 0; chunk < totals.chunkCount(); row -= chunks[chunk++].getRowCount()) {
+      for (; row < chunks[chunk].getRowCount(); row += step) {
+        timesMs.add(chunks[chunk].getSavedAtMs(row));
+      }
+    }
+    return timesMs.build().toArray();
+  }
+
+  /** Returns the non-empty parts in {@code saved} of the result of {@link #createRuns}. */
+  public static List<RowRun> selectRuns(List<RowRun> runs, SavedRange saved) {
+    return runs.stream()
+        .map(
+            run ->
+                ((SortedMemtableRows) run.source())
+                    .selectRun(
+                        run.sectionId(),
+                        run.endRow(),
+                        savedAtMs -> isSelected(saved, run.sectionId(), savedAtMs)))
+        .filter(run -> run.getRowCount() > 0)
+        .toList();
+  }
+
+  /** Retimed rows must cancel within one segment, so all belong to the first range. */
+  private static boolean isSelected(SavedRange saved, int sectionId, long savedAtMs) {
+    long timeMs = Sections.isRetimed(sectionId) ? SavedRange.START_MS : savedAtMs;
+    return timeMs >= saved.fromMs() && timeMs < saved.toMs();
   }
 
   public boolean hasSupersededRows(long advertiser) {

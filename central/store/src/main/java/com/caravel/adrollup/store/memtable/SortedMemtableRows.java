@@ -3,7 +3,9 @@ package com.caravel.adrollup.store.memtable;
 import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.row.RowBuffer;
+import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.SortedRows;
+import java.util.function.LongPredicate;
 
 /** Memtable rows of one section, in the order of their sorted keys. Thread-safe. */
 final class SortedMemtableRows implements SortedRows {
@@ -24,6 +26,32 @@ final class SortedMemtableRows implements SortedRows {
     this.layout = layout;
     this.sortKeys = sortKeys;
     this.references = references;
+  }
+
+  /**
+   * Returns a run of those of the first {@code rowCount} rows whose times of saving {@code
+   * condition} accepts.
+   */
+  RowRun selectRun(int sectionId, int rowCount, LongPredicate condition) {
+    long[] selectedKeys = new long[rowCount];
+    int[] selectedReferences = new int[rowCount];
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int reference = references[row];
+      selectedKeys[count] = sortKeys[row];
+      selectedReferences[count] = reference;
+      count +=
+          condition.test(
+                  Memtable.getChunk(chunks, reference)
+                      .getSavedAtMs(Memtable.getChunkRow(reference)))
+              ? 1
+              : 0;
+    }
+    return new RowRun(
+        new SortedMemtableRows(dictionary, chunks, layout, selectedKeys, selectedReferences),
+        sectionId,
+        0,
+        count);
   }
 
   @Override

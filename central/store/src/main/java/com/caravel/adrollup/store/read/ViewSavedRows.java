@@ -82,14 +82,13 @@ record ViewSavedRows(StoreView view, ScanTranslator translator) implements Saved
   }
 
   @Override
-  public long countSpanningRows(long dayStartMs, long cutoffMs) {
+  public long countUndividedRows(long dayStartMs, long cutoffMs) {
     long count = 0;
     for (Segment segment : listSegments(dayStartMs)) {
-      SavedTimeIndex index = segment.getSavedTimeIndex();
       count +=
-          index.hasEarlierRows(cutoffMs) && index.hasLaterRows(cutoffMs)
-              ? segment.getMetadata().rows().rowCount()
-              : 0;
+          segment.getSavedTimeIndex().isDivided(cutoffMs)
+              ? 0
+              : segment.getMetadata().rows().rowCount();
     }
     return count;
   }

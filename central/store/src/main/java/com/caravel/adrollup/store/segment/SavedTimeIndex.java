@@ -38,7 +38,7 @@ public final class SavedTimeIndex {
   private final SegmentMetadata metadata;
   private final long totalChecksum;
 
-  /** From the least recently used. Guarded by this index. */
+  /** From the least recently used. Guarded by itself. */
   private final SequencedMap<Long, Division> divisionsByCutoff = new LinkedHashMap<>();
 
   /**
@@ -108,6 +108,17 @@ public final class SavedTimeIndex {
 
   public boolean hasLaterRows(long cutoffMs) {
     return metadata.maxSavedAtMs() >= cutoffMs;
+  }
+
+  /** Returns whether the rows and the checksum before {@code cutoffMs} are known without a read. */
+  public boolean isDivided(long cutoffMs) {
+    if (!hasEarlierRows(cutoffMs) || !hasLaterRows(cutoffMs)) {
+      return true;
+    }
+    synchronized (divisionsByCutoff) {
+      Division division = divisionsByCutoff.get(cutoffMs);
+      return division != null && division.earlierChecksum != null;
+    }
   }
 
   public int countLaterRows(long cutoffMs) {
@@ -186,13 +197,15 @@ public final class SavedTimeIndex {
     return set;
   }
 
-  private synchronized Division findDivision(long cutoffMs) {
-    Division division = divisionsByCutoff.computeIfAbsent(cutoffMs, Division::new);
-    divisionsByCutoff.putLast(cutoffMs, division);
-    if (divisionsByCutoff.size() > MAX_DIVISION_COUNT) {
-      divisionsByCutoff.pollFirstEntry();
+  private Division findDivision(long cutoffMs) {
+    synchronized (divisionsByCutoff) {
+      Division division = divisionsByCutoff.computeIfAbsent(cutoffMs, Division::new);
+      divisionsByCutoff.putLast(cutoffMs, division);
+      if (divisionsByCutoff.size() > MAX_DIVISION_COUNT) {
+        divisionsByCutoff.pollFirstEntry();
+      }
+      return division;
     }
-    return division;
   }
 
   private static int findBlockEnd(int row, int endRow) {
@@ -204,7 +217,7 @@ public final class SavedTimeIndex {
     private final long cutoffMs;
     private @Nullable BitSet laterRows;
     private int laterRowCount;
-    private @Nullable Long earlierChecksum;
+    private volatile @Nullable Long earlierChecksum;
 
     Division(long cutoffMs) {
       this.cutoffMs = cutoffMs;

@@ -134,6 +134,7 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
       case QUERY, BULK_QUERY, LOW_PRIORITY_QUERY -> coreCount;
       // Half of these are for the newest rows of open days.
       case TABLE_BUILD -> 2 * Math.max(1, coreCount / 2);
+      case TABLE_BACKLOG -> Math.max(1, coreCount / 2);
       case TABLE_EXPORT -> Math.max(2, coreCount / 2);
       case BACKGROUND -> Math.max(2, coreCount / 4);
     };
@@ -198,7 +199,9 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
         IDLE_TIMEOUT_SECONDS,
         TimeUnit.SECONDS,
         new SynchronousQueue<>(),
-        pool == WorkerPool.LOW_PRIORITY_QUERY ? new LowPriorityThreadFactory(factory) : factory,
+        pool == WorkerPool.LOW_PRIORITY_QUERY || pool == WorkerPool.TABLE_BACKLOG
+            ? new LowPriorityThreadFactory(factory)
+            : factory,
         new ThreadPoolExecutor.DiscardPolicy());
   }
 

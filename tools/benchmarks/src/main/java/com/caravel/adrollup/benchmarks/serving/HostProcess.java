@@ -23,7 +23,8 @@ final class HostProcess implements AutoCloseable {
   private static final long SAMPLE_INTERVAL_MS = 2_000;
   private static final List<String> REPORT_THREADS =
       List.of("query", "bulk_query", "low_priority_qu");
-  private static final List<String> TABLE_THREADS = List.of("table_build", "table_export");
+  private static final List<String> TABLE_THREADS =
+      List.of("table_build", "table_backlog", "table_export");
 
   /** The counters at one time, or their differences. Thread names lack their numbers. */
   record Usage(double seconds, Map<String, Double> cpuSecondsByThread, double readBytes) {
