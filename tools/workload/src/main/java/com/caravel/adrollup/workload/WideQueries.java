@@ -4,10 +4,12 @@ import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.query.FieldNames;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /** Makes the requests of a {@link QueryGenerator} use the fields of {@link WideSchema}. */
@@ -59,6 +61,25 @@ public final class WideQueries {
           .put("value", List.of(-100, 0, 1, 2, 300).get(random.nextInt(5)));
     }
     return request;
+  }
+
+  /**
+   * Returns a dashboard's request with a declared dimension in place of its first one, unless it
+   * has none. Its filters, time key and second dimension stay.
+   */
+  public static Optional<ObjectNode> replaceBreakdown(JsonNode request, RandomGenerator random) {
+    ObjectNode changed = (ObjectNode) request.deepCopy();
+    ArrayNode groupBy = changed.withArrayProperty("group_by");
+    for (int index = 0; index < groupBy.size(); index++) {
+      if (FilterGenerator.DIMENSIONS.contains(groupBy.get(index).asText())) {
+        groupBy.set(
+            index,
+            WideSchema.DASHBOARD_DIMENSIONS.get(
+                random.nextInt(WideSchema.DASHBOARD_DIMENSIONS.size())));
+        return Optional.of(changed);
+      }
+    }
+    return Optional.empty();
   }
 
   private static String sampleMetric(RandomGenerator random) {

@@ -102,6 +102,13 @@ public final class WideSchema {
   /** The schema, in which every field has been active since the epoch. */
   public static final Schema SCHEMA = SchemaRules.createSchema(createFile().toString(), 0);
 
+  /** The declared dimensions with up to 5,000 values. */
+  public static final List<String> DASHBOARD_DIMENSIONS =
+      COLUMNS.stream()
+          .filter(column -> column.valueCount <= 5_000)
+          .map(column -> column.name)
+          .toList();
+
   private WideSchema() {}
 
   /** Returns the file for {@code adrollup schema apply}. */

@@ -7,6 +7,7 @@ import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -118,11 +120,7 @@ public final class PartialResult {
    */
   public SumColumn getSums(Metric metric) {
     if (metric.isFormula()) {
-      return formulaValues.computeIfAbsent(
-          metric,
-          _ ->
-              SumColumn.computeValues(
-                  rowCount, row -> metric.computeInteger(sum -> getSums(sum).getBigInteger(row))));
+      return formulaValues.computeIfAbsent(metric, _ -> computeIntegers(metric));
     }
     SumColumn column = sums.get(metric);
     if (column == null) {
@@ -136,6 +134,18 @@ public final class PartialResult {
     return sums.values().stream()
         .anyMatch(
             column -> IntStream.range(0, rowCount).anyMatch(row -> column.getDouble(row) < 0));
+  }
+
+  private SumColumn computeIntegers(Metric formula) {
+    IntToLongFunction integers = formula.bindInteger(sum -> getSums(sum)::getLongExact);
+    try {
+      long[] values = new long[rowCount];
+      Arrays.setAll(values, integers);
+      return new SumColumn(values);
+    } catch (ArithmeticException _) {
+      return SumColumn.computeValues(
+          rowCount, row -> formula.computeInteger(sum -> getSums(sum).getBigInteger(row)));
+    }
   }
 
   /** Returns a ratio metric's value, or NaN for null. */
@@ -153,7 +163,14 @@ public final class PartialResult {
       return getSums(metric)::getDouble;
     }
     if (metric.isFormula()) {
-      return row -> getRatio(metric, row);
+      IntToDoubleFunction values = metric.bindValue(sum -> getSums(sum)::getLongExact);
+      return row -> {
+        try {
+          return values.applyAsDouble(row);
+        } catch (ArithmeticException _) {
+          return getRatio(metric, row);
+        }
+      };
     }
     SumColumn numerators = getSums(metric.getNumerator());
     SumColumn denominators = getSums(metric.getDenominator());

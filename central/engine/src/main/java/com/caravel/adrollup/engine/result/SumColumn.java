@@ -67,6 +67,14 @@ public final class SumColumn {
     return lows[row];
   }
 
+  /** Returns the sum, or throws {@link ArithmeticException} unless it {@link #fitsInLong}. */
+  long getLongExact(int row) {
+    if (!fitsInLong(row)) {
+      throw new ArithmeticException("The sum of row=%d exceeds 64 bits".formatted(row));
+    }
+    return lows[row];
+  }
+
   public BigInteger getBigInteger(int row) {
     return BigInteger.valueOf(getCarry(row))
         .shiftLeft(Long.SIZE)

@@ -1,6 +1,8 @@
 package com.caravel.adrollup.serving.build;
 
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.serving.table.Leaf;
+import com.caravel.adrollup.serving.table.TableSpec;
 import com.caravel.adrollup.serving.table.TupleList;
 
 /**
@@ -27,6 +29,8 @@ public record BuildLimits(
 
   private static final long MAX_DENSE_BYTES = 80 << 20;
   private static final int DENSE_COPY_COUNT = 5;
+  private static final double MIN_DECLARED_BYTES_PER_EVENT = 3;
+  private static final double BYTES_PER_EVENT_AND_DECLARED_DIMENSION = 0.5;
 
   public BuildLimits {
     if (maxDictionaryBytes > TupleList.MAX_BYTES || leafKeyCount > Leaf.MAX_KEY_COUNT) {
@@ -35,6 +39,13 @@ public record BuildLimits(
               .formatted(
                   maxDictionaryBytes, TupleList.MAX_BYTES, leafKeyCount, Leaf.MAX_KEY_COUNT));
     }
+  }
+
+  /** Returns the {@link #bytesPerEvent} of a table with declared dimensions. */
+  public static double computeDeclaredBytesPerEvent(TableSpec spec) {
+    long dimensionCount = spec.dimensions().stream().filter(Dimension::isDeclared).count();
+    return MIN_DECLARED_BYTES_PER_EVENT
+        + BYTES_PER_EVENT_AND_DECLARED_DIMENSION * (double) dimensionCount;
   }
 
   /** Returns the most rows of {@code stride} words that are summed in one piece. */

@@ -1,11 +1,18 @@
 package com.caravel.adrollup.serving.build;
 
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.serving.table.Axis;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Numbers all rollups that a table can have. An id is the mixed-radix number of the depths, so a
  * rollup's id exceeds those of the others that it covers. Immutable.
+ *
+ * <p>Declared axes share the highest digit, so a rollup has at most one of them. The base of such a
+ * table has all, and is the only id that is not <i>regular</i>.
  */
 final class RollupLattice {
   /**
@@ -21,7 +28,24 @@ final class RollupLattice {
   private static final double DASHBOARD_DIMENSION_SHARE = 0.08;
   private static final double AD_HOC_DIMENSION_SHARE = 0.33;
 
+  /** The built-in dimensions that a rollup may combine with a declared one. */
+  private static final Set<Dimension> DECLARED_COMPANIONS =
+      Set.of(
+          Dimension.CAMPAIGN,
+          Dimension.AD_GROUP,
+          Dimension.CREATIVE,
+          Dimension.COUNTRY,
+          Dimension.DEVICE,
+          Dimension.AD_FORMAT);
+
   final int size;
+  final int regularSize;
+
+  /** The declared axes follow these. */
+  final int builtInAxisCount;
+
+  /** By axis, the greatest depth of a regular id. */
+  final int[] maxDepths;
 
   /** What one more column of each axis adds to an id. */
   final int[] steps;
@@ -38,43 +62,69 @@ final class RollupLattice {
   private final List<AxisCodes> axes;
 
   /** Reports that read nothing of {@code requiredAxis}, unless it is -1, use other tables. */
-  RollupLattice(List<AxisCodes> axes, int requiredAxis) {
+  RollupLattice(List<Axis> definitions, List<AxisCodes> axes, int requiredAxis) {
     this.axes = axes;
-    List<Integer> fullDepths = axes.stream().map(AxisCodes::getDepth).toList();
-    steps = new int[fullDepths.size()];
-    int count = 1;
-    for (int axis = 0; axis < steps.length; axis++) {
-      steps[axis] = count;
-      count *= fullDepths.get(axis) + 1;
+    builtInAxisCount = (int) definitions.stream().filter(axis -> !axis.isDeclared()).count();
+    int declaredCount = axes.size() - builtInAxisCount;
+    steps = new int[axes.size()];
+    maxDepths = new int[axes.size()];
+    int builtInSize = 1;
+    for (int axis = 0; axis < builtInAxisCount; axis++) {
+      List<Dimension> dimensions = definitions.get(axis).dimensions();
+      maxDepths[axis] =
+          declaredCount == 0
+              ? dimensions.size()
+              : (int) dimensions.stream().takeWhile(DECLARED_COMPANIONS::contains).count();
+      steps[axis] = builtInSize;
+      builtInSize *= maxDepths[axis] + 1;
     }
-    size = count;
+    for (int index = 0; index < declaredCount; index++) {
+      maxDepths[builtInAxisCount + index] = 1;
+      steps[builtInAxisCount + index] = (index + 1) * builtInSize;
+    }
+    regularSize = (declaredCount + 1) * builtInSize;
+    size = regularSize + Math.min(1, declaredCount);
     depths = new int[size][steps.length];
     coveredIds = new int[size][];
     reportShares = new double[size];
-    for (int id = 0; id < size; id++) {
-      int[] covered = {0};
+    List<Integer> fullDepths = axes.stream().map(AxisCodes::getDepth).toList();
+    for (int id = 0; id < regularSize; id++) {
       for (int axis = 0; axis < steps.length; axis++) {
-        depths[id][axis] = id / steps[axis] % (fullDepths.get(axis) + 1);
-        int length = covered.length;
-        covered = Arrays.copyOf(covered, length * (depths[id][axis] + 1));
-        for (int index = length; index < covered.length; index++) {
-          covered[index] = covered[index - length] + steps[axis];
-        }
+        depths[id][axis] =
+            axis < builtInAxisCount
+                ? id / steps[axis] % (maxDepths[axis] + 1)
+                : id - id % builtInSize == steps[axis] ? 1 : 0;
       }
-      coveredIds[id] = covered;
-      if (requiredAxis < 0 || depths[id][requiredAxis] > 0) {
+      coveredIds[id] = listCoveredIds(depths[id]);
+      if ((requiredAxis < 0 || depths[id][requiredAxis] > 0)
+          && (declaredCount == 0 || id >= builtInSize)) {
+        int[] required = Arrays.copyOf(depths[id], builtInAxisCount);
         reportShares[id] =
             (countAxes(id) <= MAX_DASHBOARD_AXIS_COUNT ? DASHBOARD_SHARE : 0)
                     * computeShare(
-                        depths[id],
+                        required,
                         fullDepths,
                         DASHBOARD_LEADING_DIMENSION_SHARE,
                         DASHBOARD_DIMENSION_SHARE)
                 + (1 - DASHBOARD_SHARE)
                     * computeShare(
-                        depths[id], fullDepths, AD_HOC_DIMENSION_SHARE, AD_HOC_DIMENSION_SHARE);
+                        required, fullDepths, AD_HOC_DIMENSION_SHARE, AD_HOC_DIMENSION_SHARE);
       }
     }
+    Arrays.setAll(depths[getBaseId()], fullDepths::get);
+    coveredIds[getBaseId()] = IntStream.range(0, size).toArray();
+  }
+
+  private int[] listCoveredIds(int[] rollupDepths) {
+    int[] covered = {0};
+    for (int axis = 0; axis < steps.length; axis++) {
+      int length = covered.length;
+      covered = Arrays.copyOf(covered, length * (rollupDepths[axis] + 1));
+      for (int index = length; index < covered.length; index++) {
+        covered[index] = covered[index - length] + steps[axis];
+      }
+    }
+    return covered;
   }
 
   int getBaseId() {

@@ -148,7 +148,7 @@ final class RollupSelection {
    */
   private int addRankingRollups() {
     for (int axis = 0; axis < lattice.steps.length; axis++) {
-      for (int depth = 1; depth <= lattice.depths[lattice.getBaseId()][axis]; depth++) {
+      for (int depth = 1; depth <= lattice.maxDepths[axis]; depth++) {
         int id = depth * lattice.steps[axis];
         if (id != lattice.getBaseId()
             && lattice.reportShares[id] > 0

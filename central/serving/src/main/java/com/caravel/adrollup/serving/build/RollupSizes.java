@@ -100,8 +100,9 @@ final class RollupSizes {
   /** Returns, by id, the share of the other entries that have the probe's key. */
   private double[] estimateShares(int probe) {
     int[] matchCounts = countMatches(probe);
+    // An irregular base keeps a share of 0, since few events agree on all declared dimensions.
     double[] shares = new double[lattice.size];
-    for (int id = 0; id < lattice.size; id++) {
+    for (int id = 0; id < lattice.regularSize; id++) {
       int otherCount = matchCounts[id] - 1;
       if (otherCount >= MIN_TRUSTED_MATCH_COUNT) {
         shares[id] = (double) otherCount / sampleSize;
@@ -132,9 +133,9 @@ final class RollupSizes {
    */
   private int[] countMatches(int probe) {
     int[] deepestIds = new int[sampleSize];
-    for (int axis = 0; axis < sample.length; axis++) {
+    for (int axis = 0; axis < lattice.builtInAxisCount; axis++) {
       int step = lattice.steps[axis];
-      for (int[] codes : sample[axis]) {
+      for (int[] codes : Arrays.copyOf(sample[axis], lattice.maxDepths[axis])) {
         int code = codes[probe];
         for (int index = 0; index < sampleSize; index++) {
           deepestIds[index] += step & (((codes[index] ^ code) - 1) >> (Integer.SIZE - 1));
@@ -145,8 +146,16 @@ final class RollupSizes {
     for (int id : deepestIds) {
       counts[id]++;
     }
-    for (int axis = 0; axis < sample.length; axis++) {
-      for (int id = lattice.size - 1; id > 0; id--) {
+    for (int axis = lattice.builtInAxisCount; axis < sample.length; axis++) {
+      int[] codes = sample[axis][0];
+      int code = codes[probe];
+      int step = lattice.steps[axis];
+      for (int index = 0; index < sampleSize; index++) {
+        counts[step + deepestIds[index]] += ((codes[index] ^ code) - 1) >>> (Integer.SIZE - 1);
+      }
+    }
+    for (int axis = 0; axis < lattice.builtInAxisCount; axis++) {
+      for (int id = lattice.regularSize - 1; id > 0; id--) {
         if (lattice.depths[id][axis] > 0) {
           counts[id - lattice.steps[axis]] += counts[id];
         }

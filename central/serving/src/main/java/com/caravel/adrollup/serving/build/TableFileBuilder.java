@@ -43,6 +43,9 @@ public final class TableFileBuilder implements Closeable {
 
   private static final double MIN_UNIQUE_SHARE = 0.75;
 
+  /** The union of a dimension with more values would evict those of the built-in ones. */
+  private static final int MAX_DECLARED_VALUE_COUNT = 1 << 17;
+
   private final Disk disk;
   private final String path;
   private final TableSpec spec;
@@ -161,6 +164,16 @@ public final class TableFileBuilder implements Closeable {
    */
   private void checkDictionaries(boolean isComplete) throws TableTooLargeException {
     List<TupleList> lists = interners.stream().map(TupleInterner::getTuples).toList();
+    for (int axis = 0; axis < axes.size(); axis++) {
+      if (axes.get(axis).isDeclared() && lists.get(axis).size() > MAX_DECLARED_VALUE_COUNT) {
+        Dimension dimension = axes.get(axis).dimensions().getFirst();
+        throw new TableTooLargeException(
+            "%s has valueCount=%d, expected at most %d"
+                .formatted(dimension, lists.get(axis).size(), MAX_DECLARED_VALUE_COUNT),
+            dimension,
+            false);
+      }
+    }
     long byteCount = lists.stream().mapToLong(TupleList::getByteCount).sum();
     Optional<TupleList> largest =
         lists.stream().max(Comparator.comparingInt(TupleList::getByteCount));
@@ -198,7 +211,7 @@ public final class TableFileBuilder implements Closeable {
             ? packSections(layout)
             : sortSections(layout);
     stagedRows.releaseRows();
-    RollupLattice lattice = new RollupLattice(codes, findPartitionAxis());
+    RollupLattice lattice = new RollupLattice(axes, codes, findPartitionAxis());
     SectionWriter sectionWriter =
         new SectionWriter(layout, lattice, limits, writer, scratch, helpers);
     List<Section> sections = new ArrayList<>();

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.serving.lifecycle;
 
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.serving.shard.DigestMap;
@@ -39,14 +41,19 @@ public final class DayLayout {
   /** Each partition of a summary repeats the groups that have no campaign, so there are few. */
   private static final int PARTITIONS_PER_SUMMARY_PARTITION = 16;
 
+  /** A declared slot's base has about a row for each event, so there are more of those. */
+  private static final int PARTITIONS_PER_DECLARED_PARTITION = 4;
+
   /**
    * Everything that decides a layout.
    *
    * @param sealsByShard omits the shards without rows of the day
+   * @param declaredDimensions those of the declared slots, which exist only if there are any
    */
   record Inputs(
       SortedMap<Integer, Seal> sealsByShard,
       Set<Long> purgedAdvertisers,
+      List<Dimension> declaredDimensions,
       long minDayRows,
       long minPartitionRows,
       int nodeCount) {
@@ -57,6 +64,7 @@ public final class DayLayout {
       return new Inputs(
           sealsByShard,
           purgedAdvertisers,
+          declaredDimensions,
           /* minDayRows= */ 0,
           (long) Math.ceil(dayShare * minPartitionRows),
           nodeCount);
@@ -64,7 +72,12 @@ public final class DayLayout {
 
     Inputs withSeals(SortedMap<Integer, Seal> newSealsByShard) {
       return new Inputs(
-          newSealsByShard, purgedAdvertisers, minDayRows, minPartitionRows, nodeCount);
+          newSealsByShard,
+          purgedAdvertisers,
+          declaredDimensions,
+          minDayRows,
+          minPartitionRows,
+          nodeCount);
     }
   }
 
@@ -81,8 +94,13 @@ public final class DayLayout {
    *
    * @param version changes with the slot's rows, and with none of another bucket
    * @param excludedAdvertisers those of a bucket that are large or purged, ascending
+   * @param declaredDimensions empty unless the slot is declared. They change the version too.
    */
-  record Goal(long version, long rowCount, List<Long> excludedAdvertisers) {}
+  record Goal(
+      long version,
+      long rowCount,
+      List<Long> excludedAdvertisers,
+      List<Dimension> declaredDimensions) {}
 
   private final long dayStartMs;
   private final Inputs inputs;
@@ -133,13 +151,36 @@ public final class DayLayout {
     return new DayLayout(this, newRange);
   }
 
+  /** Returns the slots that have the events and dimensions of one advertiser's query, or none. */
+  public List<TableSlot> listSlots(long advertiser, ReportQuery query) {
+    List<Dimension> declared = query.listDeclaredDimensions();
+    if (declared.isEmpty()) {
+      return listSlots(advertiser, TableSlot.fitsSummary(query));
+    }
+    return TableSlot.fitsSummary(query) && inputs.declaredDimensions().containsAll(declared)
+        ? listDeclaredSlots(advertiser)
+        : List.of();
+  }
+
+  private List<TableSlot> listDeclaredSlots(long advertiser) {
+    int partitionCount = countPartitions(advertiser);
+    List<TableSlot> slots =
+        partitionCount == 0
+            ? listSlots(advertiser, /* fitsSummary= */ true)
+            : TableSlot.listPartitions(
+                advertiser,
+                partitionCount / PARTITIONS_PER_DECLARED_PARTITION,
+                /* isSummary= */ true);
+    return slots.stream().map(TableSlot::toDeclared).toList();
+  }
+
   /**
    * Returns the slots that together have the events of {@code advertiser}, or none if its bucket is
    * empty.
    *
    * @param fitsSummary whether a summary will do
    */
-  public List<TableSlot> listSlots(long advertiser, boolean fitsSummary) {
+  private List<TableSlot> listSlots(long advertiser, boolean fitsSummary) {
     int partitionCount = countPartitions(advertiser);
     if (partitionCount == 0) {
       int bucket = TableSlot.findBucket(advertiser);
@@ -220,6 +261,12 @@ public final class DayLayout {
     IntStream.range(0, TableSlot.BUCKET_COUNT)
         .filter(this::hasBucket)
         .forEach(bucket -> slots.add(TableSlot.ofBucket(bucket)));
+    if (!inputs.declaredDimensions().isEmpty()) {
+      slots.addAll(slots.stream().map(TableSlot::toDeclared).toList());
+      largeAdvertisers
+          .streamKeys()
+          .forEach(advertiser -> slots.addAll(listDeclaredSlots(advertiser)));
+    }
     largeAdvertisers
         .streamKeys()
         .forEach(
@@ -251,6 +298,8 @@ public final class DayLayout {
     HashStream64 version =
         Hashing.wyhashFinal4().hashStream().putLong(digest.rowCount()).putLong(digest.digest());
     excluded.forEach(version::putLong);
+    List<Dimension> declared = slot.isDeclared() ? inputs.declaredDimensions() : List.of();
+    declared.forEach(dimension -> version.putInt(dimension.getNumber()));
     long excludedRowCount =
         range == null
             ? 0
@@ -260,7 +309,8 @@ public final class DayLayout {
     return new Goal(
         version.getAsLong(),
         (digest.rowCount() - excludedRowCount) / slot.partitionCount(),
-        excluded);
+        excluded,
+        declared);
   }
 
   private boolean hasBucket(int bucket) {

@@ -23,6 +23,8 @@ final class DiskGuard {
   /** Covers a table and the temporary files of its build. */
   private static final long MAX_BYTES_PER_ROW = 64;
 
+  private static final long MAX_BYTES_PER_DECLARED_VALUE = 6;
+
   private static final long WARNING_INTERVAL_MS = 60_000;
 
   private final NodeEnvironment environment;
@@ -46,15 +48,17 @@ final class DiskGuard {
     return refusalCount;
   }
 
-  /** Fails unless the disk has space for a table of {@code rowCount} events. */
-  CompletableFuture<?> prepareWrite(long rowCount) {
+  /** Fails unless the disk has space for the table of {@code goal}. */
+  CompletableFuture<?> prepareWrite(DayLayout.Goal goal) {
+    long bytesPerRow =
+        MAX_BYTES_PER_ROW + MAX_BYTES_PER_DECLARED_VALUE * goal.declaredDimensions().size();
     return environment
         .loop()
         .offload(
             WorkerPool.DISK,
             () -> {
               long missingBytes =
-                  computeReserveBytes() + MAX_BYTES_PER_ROW * rowCount - disk.getUsableBytes();
+                  computeReserveBytes() + bytesPerRow * goal.rowCount() - disk.getUsableBytes();
               if (missingBytes <= 0) {
                 store.createDirectory();
               }

@@ -288,6 +288,7 @@ public final class LayoutCatalog {
     return new DayLayout.Inputs(
         sealsByShard,
         settings.get(RetentionSettings.PURGED_ADVERTISERS),
+        environment.topology().schema().listRollupDimensions(),
         settings.get(ServingSettings.MIN_DAY_ROWS),
         settings.get(ServingSettings.PARTITION_ROWS),
         Topology.REPLICATION_FACTOR * environment.topology().getActiveShards().size());

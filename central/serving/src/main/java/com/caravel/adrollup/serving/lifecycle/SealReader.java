@@ -87,7 +87,7 @@ final class SealReader {
       TableKey key,
       List<Dimension> omittedDimensions) {
     this.omittedDimensions = omittedDimensions;
-    spec = key.toSpec().omitDimensions(omittedDimensions);
+
     this.environment = environment;
     this.catalog = catalog;
     this.layout = layout;
@@ -95,6 +95,7 @@ final class SealReader {
     this.key = key;
     loop = environment.loop();
     goal = layout.getGoal(key.slot());
+    spec = key.toSpec(goal.declaredDimensions()).omitDimensions(omittedDimensions);
   }
 
   /** Returns a hash that is equal for the tables which are built from the same reads. */
@@ -147,7 +148,8 @@ final class SealReader {
                                       digests,
                                       goal.excludedAdvertisers(),
                                       sources.stream().map(Source::nodeName).toList(),
-                                      omittedDimensions)));
+                                      omittedDimensions,
+                                      goal.declaredDimensions())));
                           return StoredTable.readManifest(environment.disk(), path);
                         })));
   }
@@ -181,7 +183,8 @@ final class SealReader {
                       digests,
                       goal.excludedAdvertisers(),
                       table.getManifest().sourceNodes(),
-                      omittedDimensions))
+                      omittedDimensions,
+                      goal.declaredDimensions()))
           || !opened.getSpec().equals(spec)) {
         throw new CorruptTableException(
             table.getPath(), "Its manifest or specification differs from the shards'");
@@ -212,9 +215,11 @@ final class SealReader {
 
   private BuildLimits createLimits(long heapBytes) {
     double bytesPerEvent =
-        key.slot().advertiser() == TableSlot.ALL_ADVERTISERS
-            ? BuildLimits.DEFAULT.bytesPerEvent()
-            : key.slot().isSummary() ? SUMMARY_BYTES_PER_EVENT : PARTITION_BYTES_PER_EVENT;
+        key.slot().isDeclared()
+            ? BuildLimits.computeDeclaredBytesPerEvent(spec)
+            : key.slot().advertiser() == TableSlot.ALL_ADVERTISERS
+                ? BuildLimits.DEFAULT.bytesPerEvent()
+                : key.slot().isSummary() ? SUMMARY_BYTES_PER_EVENT : PARTITION_BYTES_PER_EVENT;
     return BuildLimits.DEFAULT
         .withMemory(
             MemoryBudget.TABLE_BUILDS.getBytes(),

@@ -157,7 +157,7 @@ final class TableJobs {
       Assignment assignment, Function<String, CompletableFuture<?>> writer) {
     String path = store.createTemporaryPath();
     return diskGuard
-        .prepareWrite(assignment.goal.rowCount())
+        .prepareWrite(assignment.goal)
         .thenCompose(_ -> writer.apply(path))
         .whenComplete(
             (_, failure) -> {

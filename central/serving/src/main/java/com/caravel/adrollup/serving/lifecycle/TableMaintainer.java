@@ -47,10 +47,11 @@ public final class TableMaintainer {
 
   /**
    * Each open day's tables are read from the oldest range on. Large tables start first, so that
-   * none ends long after the others.
+   * none ends long after the others. Declared slots delay no others.
    */
   private static final Comparator<Assignment> JOB_ORDER =
-      Comparator.comparingLong((Assignment assignment) -> -assignment.key.dayStartMs())
+      Comparator.comparing((Assignment assignment) -> assignment.key.slot().isDeclared())
+          .thenComparingLong(assignment -> -assignment.key.dayStartMs())
           .thenComparing(assignment -> assignment.key.saved())
           .thenComparingLong(assignment -> -assignment.goal.rowCount())
           .thenComparing(assignment -> assignment.key);

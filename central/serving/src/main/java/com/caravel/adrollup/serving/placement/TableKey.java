@@ -1,10 +1,13 @@
 package com.caravel.adrollup.serving.placement;
 
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.serving.table.TableSpec;
 import com.caravel.adrollup.store.SavedRange;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * A slot's table of the rows of one UTC day that {@code saved} selects. Keys are ordered by their
@@ -33,12 +36,13 @@ public record TableKey(TableSlot slot, long dayStartMs, SavedRange saved)
     return new TableKey(slot, dayStartMs, new SavedRange(SavedRange.START_MS, SavedRange.START_MS));
   }
 
-  public TableSpec toSpec() {
+  /** Returns the specification of a table that has {@code declaredDimensions} too. */
+  public TableSpec toSpec(List<Dimension> declaredDimensions) {
     return new TableSpec(
         slot.toFamilyName(),
         dayStartMs,
         dayStartMs + DAY_MS,
-        slot.listDimensions(),
+        Stream.concat(slot.listDimensions().stream(), declaredDimensions.stream()).toList(),
         slot.toPartition());
   }
 

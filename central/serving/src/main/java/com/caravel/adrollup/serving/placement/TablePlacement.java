@@ -77,7 +77,7 @@ public final class TablePlacement {
                 .putLong(slot.advertiser())
                 .putInt(slot.partitionIndex())
                 .putInt(slot.partitionCount())
-                .putBoolean(slot.isSummary())
+                .putBoolean(slot.isSummary() || slot.isDeclared())
                 .getAsLong();
     return candidates.stream()
         .map(

@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.serving.table.TablePartition;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Comparator;
 import java.util.List;
@@ -18,6 +19,9 @@ import java.util.stream.IntStream;
  * the publisher, and again in its <i>summary</i>, which lacks publisher and placement, and is
  * divided by a hash of the campaign.
  *
+ * <p>Declared dimensions are only in <i>declared</i> slots, which also have the dimensions of a
+ * summary. Each bucket has one, and a large advertiser has some by a hash of the campaign.
+ *
  * @param advertiser {@link #ALL_ADVERTISERS} in a bucket's slot
  * @param partitionCount 1 for a bucket
  */
@@ -26,7 +30,8 @@ public record TableSlot(
     long advertiser,
     int partitionIndex,
     int partitionCount,
-    @JsonProperty("is_summary") boolean isSummary)
+    @JsonProperty("is_summary") boolean isSummary,
+    @JsonProperty("is_declared") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isDeclared)
     implements Comparable<TableSlot> {
   public static final int BUCKET_COUNT = 256;
   public static final long ALL_ADVERTISERS = -1;
@@ -41,14 +46,15 @@ public record TableSlot(
           .thenComparingLong(TableSlot::advertiser)
           .thenComparingInt(TableSlot::partitionCount)
           .thenComparingInt(TableSlot::partitionIndex)
-          .thenComparing(TableSlot::isSummary);
+          .thenComparing(TableSlot::isSummary)
+          .thenComparing(TableSlot::isDeclared);
 
   public static int findBucket(long advertiser) {
     return Math.floorMod(GroupHash.hashLong(advertiser), BUCKET_COUNT);
   }
 
   public static TableSlot ofBucket(int bucket) {
-    return new TableSlot(bucket, ALL_ADVERTISERS, 0, 1, false);
+    return new TableSlot(bucket, ALL_ADVERTISERS, 0, 1, false, false);
   }
 
   public static List<TableSlot> listPartitions(
@@ -56,31 +62,42 @@ public record TableSlot(
     return IntStream.range(0, partitionCount)
         .mapToObj(
             index ->
-                new TableSlot(findBucket(advertiser), advertiser, index, partitionCount, isSummary))
+                new TableSlot(
+                    findBucket(advertiser), advertiser, index, partitionCount, isSummary, false))
         .toList();
   }
 
-  /** Returns whether a summary has every dimension of {@code query}. */
+  /** Returns whether a summary or a declared slot has every built-in dimension of {@code query}. */
   public static boolean fitsSummary(ReportQuery query) {
-    return SUMMARY_DIMENSIONS.containsAll(query.getRequiredDimensions());
+    return query.getRequiredDimensions().stream()
+        .noneMatch(dimension -> dimension.getGroup() == DimensionGroup.INVENTORY);
+  }
+
+  /** Returns the declared slot with the events of this bucket or summary partition. */
+  public TableSlot toDeclared() {
+    return new TableSlot(bucket, advertiser, partitionIndex, partitionCount, false, true);
   }
 
   public boolean containsAdvertiser(long id) {
     return advertiser == ALL_ADVERTISERS ? findBucket(id) == bucket : id == advertiser;
   }
 
+  /** Returns the built-in dimensions of its tables. */
   public List<Dimension> listDimensions() {
-    return isSummary() ? SUMMARY_DIMENSIONS : ALL_DIMENSIONS;
+    return isSummary || isDeclared ? SUMMARY_DIMENSIONS : ALL_DIMENSIONS;
   }
 
   public TablePartition toPartition() {
     return new TablePartition(
-        isSummary ? Dimension.CAMPAIGN : Dimension.PUBLISHER, partitionIndex, partitionCount);
+        isSummary || isDeclared ? Dimension.CAMPAIGN : Dimension.PUBLISHER,
+        partitionIndex,
+        partitionCount);
   }
 
   /** Returns the name of the slots whose tables reports read together. */
   public String toFamilyName() {
-    return advertiser == ALL_ADVERTISERS ? "bucket" + bucket : "advertiser" + advertiser;
+    return (advertiser == ALL_ADVERTISERS ? "bucket" + bucket : "advertiser" + advertiser)
+        + (isDeclared ? "-declared" : "");
   }
 
   @Override

@@ -55,7 +55,9 @@ final class MultiAdvertiserPlan {
   }
 
   static boolean supportsQuery(ReportQuery query) {
-    return TableSlot.fitsSummary(query) && query.getGroupDimensions().size() <= MAX_DIMENSION_COUNT;
+    return TableSlot.fitsSummary(query)
+        && query.listDeclaredDimensions().isEmpty()
+        && query.getGroupDimensions().size() <= MAX_DIMENSION_COUNT;
   }
 
   /** Returns the report's sources, unless no table is worth reading. */

@@ -73,7 +73,7 @@ record TableListing(NodeEnvironment environment, TableStore store) {
   private TableProtocol.SlotTables describeSlot(TableSlot slot, long advertiser) {
     Map<String, List<Long>> daysByOmittedDimension = new TreeMap<>();
     for (StoredTable table : store.listTables(slot, 0, Long.MAX_VALUE)) {
-      for (Dimension dimension : table.getManifest().omittedDimensions()) {
+      for (Dimension dimension : listMissingDimensions(table)) {
         daysByOmittedDimension
             .computeIfAbsent(dimension.getFieldName(), _ -> new ArrayList<>())
             .add(table.getManifest().id().key().dayStartMs());
@@ -84,6 +84,10 @@ record TableListing(NodeEnvironment environment, TableStore store) {
             .map(coverage -> new TableSpan(coverage.dayStartMs(), coverage.cutoffMs()))
             .toList(),
         daysByOmittedDimension);
+  }
+
+  private List<Dimension> listMissingDimensions(StoredTable table) {
+    return table.getManifest().listMissingDimensions(environment.topology().schema());
   }
 
   private CoverageResponse listCoverages(CoverageRequest request) {
@@ -97,7 +101,7 @@ record TableListing(NodeEnvironment environment, TableStore store) {
     long toMs = request.range().toMs();
     Predicate<StoredTable> lacksDimension =
         table ->
-            table.getManifest().omittedDimensions().stream()
+            listMissingDimensions(table).stream()
                 .anyMatch(dimension -> request.dimensions().contains(dimension.getFieldName()));
     Map<Long, List<DayCoverage>> coveragesByDay =
         store.listCoverages(slot, request.advertiser(), fromMs, toMs).stream()

@@ -49,12 +49,12 @@ final class TableLocator {
     this.query = query;
     advertiser = Objects.requireNonNull(query.advertiser());
     HolderRanker ranker = new HolderRanker(context, query, exclusions);
-    boolean fitsSummary = TableSlot.fitsSummary(query);
+
     TimeRange range = TablePlan.getWholeCells(query);
     Map<List<TableSlot>, SortedSet<Long>> daysBySlots = new LinkedHashMap<>();
     BiConsumer<Long, DayLayout> dayCollector =
         (day, layout) -> {
-          List<TableSlot> slots = layout.listSlots(advertiser, fitsSummary);
+          List<TableSlot> slots = layout.listSlots(advertiser, query);
           if (!exclusions.days.contains(day) && !slots.isEmpty()) {
             daysBySlots.computeIfAbsent(slots, _ -> new TreeSet<>()).add(day);
           }

@@ -41,7 +41,10 @@ final class GroupCollector {
     this.plan = plan;
     this.memory = memory;
     kept = new GroupRows(plan);
-    List<MetricCondition> having = plan.layout.wide ? List.of() : plan.query.having();
+    List<MetricCondition> having =
+        plan.query.having().stream()
+            .filter(condition -> plan.layout.readsMetric(condition.metric()))
+            .toList();
     conditions = having.stream().map(CompiledCondition::new).toArray(CompiledCondition[]::new);
     conditionReaders = createReaders(having.stream().map(MetricCondition::metric));
     nonZeroReaders = createReaders(plan.selection.scope().nonZeroSums().stream());
@@ -153,7 +156,7 @@ final class GroupCollector {
 
   private synchronized void addBatch(GroupRows batch) {
     GroupRows accepted = batch;
-    if (plan.layout.wide) {
+    if (conditions.length < plan.query.having().size()) {
       IntPredicate having =
           ResultFinisher.createHavingPredicate(plan.query, batch.materializeRanks());
       accepted = batch.selectRows(IntStream.range(0, batch.size()).filter(having).toArray());

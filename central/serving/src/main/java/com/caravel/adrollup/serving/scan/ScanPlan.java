@@ -90,7 +90,11 @@ final class ScanPlan {
                     .allMatch(rows -> rows.getRowCount() == 0 || rows.getProfile().nonNegative()));
     order =
         query.getTotalOrder().stream()
-            .takeWhile(sortKey -> isTopN() && !(layout.wide && sortKey.field() instanceof Metric))
+            .takeWhile(
+                sortKey ->
+                    isTopN()
+                        && (!(sortKey.field() instanceof Metric metric)
+                            || layout.readsMetric(metric)))
             .map(this::createField)
             .toArray(SortField[]::new);
     for (KeyRestriction restriction : selection.scope().restrictions()) {

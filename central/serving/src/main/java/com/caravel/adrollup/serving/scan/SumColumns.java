@@ -94,6 +94,11 @@ final class SumColumns {
     return count;
   }
 
+  /** Returns whether a {@link MetricReader} can test and order groups by {@code metric}. */
+  boolean readsMetric(Metric metric) {
+    return !wide && !metric.isFormula();
+  }
+
   /** Returns a reader of a metric whose sums are in this layout. */
   MetricReader createReader(Metric metric) {
     return new MetricReader(

@@ -7,7 +7,6 @@ import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.engine.schedule.Job;
 import com.caravel.adrollup.model.ObjectPool;
-import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.serving.dictionary.UnionCache;
 import com.caravel.adrollup.serving.table.ServingTable;
@@ -55,8 +54,6 @@ public final class TableEngine implements TableScanner {
   /** Returns whether sums by quarter hour can answer the whole quarter hours of {@code query}. */
   public static boolean supportsQuery(ReportQuery query) {
     return !query.rawOnly()
-        && !query.selectsByFormula()
-        && query.getRequiredDimensions().stream().noneMatch(Dimension::isDeclared)
         && query.currencyPeriods().isEmpty()
         && CellRuns.hasAlignedBuckets(query);
   }

@@ -27,6 +27,7 @@ final class RowChunk {
   /** The heap that a row takes until its pages are encoded, without its values. */
   static final int BYTES_PER_ROW = 192;
 
+  private static final int BYTES_PER_DECLARED_VALUE = 10;
   private static final int MAX_VALUE_BYTES_PER_ROW = 32;
 
   private static final long[] ZEROS = new long[Scan.MAX_BATCH_ROW_COUNT];
@@ -61,6 +62,15 @@ final class RowChunk {
             .toList();
     axesByGroup =
         axes.stream().collect(Collectors.groupingBy(axis -> axis.dimensions.getFirst().getGroup()));
+  }
+
+  /** Returns how many rows of {@code keyAxes} take the heap of {@code rowCount} built-in ones. */
+  static int scaleRowCount(int rowCount, List<Axis> keyAxes) {
+    long declaredCount = keyAxes.stream().filter(Axis::isDeclared).count();
+    return (int)
+        ((long) rowCount
+            * BYTES_PER_ROW
+            / (BYTES_PER_ROW + BYTES_PER_DECLARED_VALUE * declaredCount));
   }
 
   /** Reads {@code scan} from {@code startRow} until the chunk is full, and returns the next row. */

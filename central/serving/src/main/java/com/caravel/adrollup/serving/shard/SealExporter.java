@@ -93,7 +93,10 @@ public final class SealExporter {
     RowChunk chunk =
         new RowChunk(
             keyAxes,
-            Math.clamp(remaining.countRows() - request.cursor().rowOffset(), 1, maxChunkRowCount));
+            Math.clamp(
+                remaining.countRows() - request.cursor().rowOffset(),
+                1,
+                RowChunk.scaleRowCount(maxChunkRowCount, keyAxes)));
     Cursor nextCursor = fillChunk(chunk, source, request, remaining.streamKeys().toArray());
     InputRows rows = chunk.toRows();
     boolean sumsRows =

@@ -43,6 +43,10 @@ public record Axis(List<Dimension> dimensions) {
     return dimensions.size();
   }
 
+  public boolean isDeclared() {
+    return dimensions.getFirst().isDeclared();
+  }
+
   public boolean startsWith(Axis prefix) {
     return getDepth() >= prefix.getDepth()
         && dimensions.subList(0, prefix.getDepth()).equals(prefix.dimensions);

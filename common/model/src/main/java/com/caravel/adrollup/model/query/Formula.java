@@ -3,6 +3,8 @@ package com.caravel.adrollup.model.query;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.function.Function;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -18,6 +20,12 @@ sealed interface Formula {
 
   /** Returns the value of a formula that {@link #isInteger}. */
   BigInteger evaluateExactly(Function<Metric, BigInteger> sums);
+
+  /** Returns {@link #evaluate} as a function of a row; see {@link Metric#bindValue}. */
+  IntToDoubleFunction bindValue(Function<Metric, IntToLongFunction> sums);
+
+  /** Returns {@link #evaluateExactly} as a function of a row; see {@link Metric#bindValue}. */
+  IntToLongFunction bindInteger(Function<Metric, IntToLongFunction> sums);
 
   /**
    * Returns the total of the magnitudes of the coefficients and the constant if the formula is a
@@ -51,6 +59,18 @@ sealed interface Formula {
     }
 
     @Override
+    public IntToDoubleFunction bindValue(Function<Metric, IntToLongFunction> sums) {
+      double constant = value.doubleValue();
+      return _ -> constant;
+    }
+
+    @Override
+    public IntToLongFunction bindInteger(Function<Metric, IntToLongFunction> sums) {
+      BigInteger constant = value.toBigIntegerExact();
+      return _ -> constant.longValueExact();
+    }
+
+    @Override
     public double coefficientBound() {
       return value.scale() == 0 ? value.doubleValue() : Double.POSITIVE_INFINITY;
     }
@@ -76,6 +96,16 @@ sealed interface Formula {
     @Override
     public BigInteger evaluateExactly(Function<Metric, BigInteger> sums) {
       return metric.computeInteger(sums);
+    }
+
+    @Override
+    public IntToDoubleFunction bindValue(Function<Metric, IntToLongFunction> sums) {
+      return metric.bindValue(sums);
+    }
+
+    @Override
+    public IntToLongFunction bindInteger(Function<Metric, IntToLongFunction> sums) {
+      return metric.bindInteger(sums);
     }
 
     @Override
@@ -108,8 +138,33 @@ sealed interface Formula {
       if (isInteger()) {
         return evaluateExactly(sums).doubleValue();
       }
-      double first = left.evaluate(sums);
-      double second = right.evaluate(sums);
+      return applyOperator(left.evaluate(sums), right.evaluate(sums));
+    }
+
+    @Override
+    public IntToDoubleFunction bindValue(Function<Metric, IntToLongFunction> sums) {
+      if (isInteger()) {
+        IntToLongFunction integers = bindInteger(sums);
+        return row -> (double) integers.applyAsLong(row);
+      }
+      IntToDoubleFunction first = left.bindValue(sums);
+      IntToDoubleFunction second = right.bindValue(sums);
+      return row -> applyOperator(first.applyAsDouble(row), second.applyAsDouble(row));
+    }
+
+    @Override
+    public IntToLongFunction bindInteger(Function<Metric, IntToLongFunction> sums) {
+      IntToLongFunction first = left.bindInteger(sums);
+      IntToLongFunction second = right.bindInteger(sums);
+      return switch (operator) {
+        case '+' -> row -> Math.addExact(first.applyAsLong(row), second.applyAsLong(row));
+        case '-' -> row -> Math.subtractExact(first.applyAsLong(row), second.applyAsLong(row));
+        case '*' -> row -> Math.multiplyExact(first.applyAsLong(row), second.applyAsLong(row));
+        default -> throw new IllegalStateException("A quotient is not an integer formula");
+      };
+    }
+
+    private double applyOperator(double first, double second) {
       return switch (operator) {
         case '+' -> first + second;
         case '-' -> first - second;

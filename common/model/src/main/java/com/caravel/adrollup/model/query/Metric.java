@@ -14,6 +14,8 @@ import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -261,8 +263,7 @@ public final class Metric implements ReportField, Comparable<Metric> {
   /** Computes any metric from the values of {@link #getSums}, as {@link #computeRatio} does. */
   public double computeValue(Function<Metric, BigInteger> sumValues) {
     if (formula != null) {
-      double value = formula.evaluate(sumValues);
-      return Double.isInfinite(value) ? Double.NaN : value == 0 ? 0 : value;
+      return normalizeValue(formula.evaluate(sumValues));
     }
     double first = sumValues.apply(sums.getFirst()).doubleValue();
     return isRatio ? computeRatio(first, sumValues.apply(sums.getLast()).doubleValue()) : first;
@@ -271,6 +272,33 @@ public final class Metric implements ReportField, Comparable<Metric> {
   /** Computes a metric that is not a ratio from the values of {@link #getSums}. */
   public BigInteger computeInteger(Function<Metric, BigInteger> sumValues) {
     return formula == null ? sumValues.apply(this) : formula.evaluateExactly(sumValues);
+  }
+
+  /**
+   * Returns {@link #computeValue} as a function of a row, which allocates nothing. It throws {@link
+   * ArithmeticException} if an integer part exceeds 64 bits.
+   *
+   * @param sumColumns gives each sum's value by row
+   */
+  public IntToDoubleFunction bindValue(Function<Metric, IntToLongFunction> sumColumns) {
+    if (formula != null) {
+      IntToDoubleFunction values = formula.bindValue(sumColumns);
+      return row -> normalizeValue(values.applyAsDouble(row));
+    }
+    IntToLongFunction first = sumColumns.apply(sums.getFirst());
+    IntToLongFunction last = sumColumns.apply(sums.getLast());
+    return isRatio
+        ? row -> computeRatio((double) first.applyAsLong(row), (double) last.applyAsLong(row))
+        : row -> (double) first.applyAsLong(row);
+  }
+
+  /** Works like {@link #bindValue} for {@link #computeInteger}. */
+  public IntToLongFunction bindInteger(Function<Metric, IntToLongFunction> sumColumns) {
+    return formula == null ? sumColumns.apply(this) : formula.bindInteger(sumColumns);
+  }
+
+  private static double normalizeValue(double value) {
+    return Double.isInfinite(value) ? Double.NaN : value == 0 ? 0 : value;
   }
 
   public boolean isDistinctCount() {

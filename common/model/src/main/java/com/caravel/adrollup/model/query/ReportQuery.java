@@ -192,6 +192,11 @@ public record ReportQuery(
     return dimensions;
   }
 
+  /** Returns the declared ones of {@link #getRequiredDimensions}. */
+  public List<Dimension> listDeclaredDimensions() {
+    return getRequiredDimensions().stream().filter(Dimension::isDeclared).toList();
+  }
+
   /**
    * Returns whether the query groups by, filters on or sums a declared field, or selects by a
    * formula.

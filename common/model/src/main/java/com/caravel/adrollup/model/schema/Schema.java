@@ -37,6 +37,14 @@ public record Schema(@JsonValue List<DeclaredField> fields) {
     return listFields(Dimension.BUILT_IN, FieldKind::isDimension, DeclaredField::toDimension);
   }
 
+  /** Returns the active declared dimensions that sums may be kept by. */
+  public List<Dimension> listRollupDimensions() {
+    return selectFields(FieldKind::isDimension).stream()
+        .filter(field -> field.isActive() && !field.rawOnly())
+        .map(DeclaredField::toDimension)
+        .toList();
+  }
+
   public List<EventType> listEventTypes() {
     return listFields(EventType.BUILT_IN, FieldKind.EVENT_TYPE::equals, DeclaredField::toEventType);
   }

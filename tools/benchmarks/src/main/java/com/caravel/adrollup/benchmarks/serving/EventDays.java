@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.event.EventBuilder;
 import com.caravel.adrollup.workload.Catalog;
 import com.caravel.adrollup.workload.EventGenerator;
 import com.caravel.adrollup.workload.QueryGenerator;
+import com.caravel.adrollup.workload.WideSchema;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.IntFunction;
@@ -24,6 +25,8 @@ final class EventDays {
     PAGE_URLS,
     /** No two events have the same placement. */
     UNIQUE_PLACEMENTS,
+    /** Events also have the declared fields of {@link WideSchema}. */
+    WIDE,
     /** Each dimension comes from another event, so there is no hierarchy or correlation. */
     INDEPENDENT
   }
@@ -76,7 +79,8 @@ final class EventDays {
   }
 
   Catalog createCatalog() {
-    return new Catalog(seed, shape == Shape.PAGE_URLS, sliceStep);
+    Catalog catalog = new Catalog(seed, shape == Shape.PAGE_URLS, sliceStep);
+    return shape == Shape.WIDE ? catalog.withWideSchema() : catalog;
   }
 
   QueryGenerator createQueries(Catalog catalog) {

@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The serving tables of {@link EventDays}: for each span, one for each group of advertisers. */
 final class GeneratedTables implements AutoCloseable {
-  private static final List<Dimension> DIMENSIONS = Dimension.BUILT_IN;
   private static final int BATCH_EVENT_COUNT = 1 << 16;
 
   /** The large advertiser has tables of its own, and the others share these many. */
@@ -48,14 +47,21 @@ final class GeneratedTables implements AutoCloseable {
   final AtomicLong builtEventCount = new AtomicLong();
 
   private final EventDays days;
+  private final List<Dimension> allDimensions;
   private final LongFunction<Event> events;
   private final long largeAdvertiser;
   private final Disk disk;
 
   /** Opens the tables in {@code directory}, after building those that are missing. */
   GeneratedTables(
-      Path directory, EventDays days, Catalog catalog, int spanDayCount, BuildLimits limits)
+      Path directory,
+      EventDays days,
+      Catalog catalog,
+      List<Dimension> allDimensions,
+      int spanDayCount,
+      BuildLimits limits)
       throws IOException {
+    this.allDimensions = allDimensions;
     this.days = days;
     events = days.createEvents(catalog);
     largeAdvertiser = catalog.getAdvertiserId(days.rank == null ? 0 : days.rank);
@@ -92,7 +98,11 @@ final class GeneratedTables implements AutoCloseable {
     long fromMs = Grain.QUARTER_HOUR.getCellStart(range.fromMs());
     TableSpec spec =
         new TableSpec(
-            "edge-" + range, fromMs, fromMs + TableSpec.CELL_MS, DIMENSIONS, TablePartition.WHOLE);
+            "edge-" + range,
+            fromMs,
+            fromMs + TableSpec.CELL_MS,
+            allDimensions,
+            TablePartition.WHOLE);
     try (TableFileBuilder builder =
         new TableFileBuilder(
             disk, "edge", spec, BuildLimits.DEFAULT.withBytesPerEvent(0), _ -> {})) {
@@ -159,7 +169,7 @@ final class GeneratedTables implements AutoCloseable {
       List<Dimension> omitted)
       throws IOException {
     List<Dimension> dimensions =
-        DIMENSIONS.stream().filter(dimension -> !omitted.contains(dimension)).toList();
+        allDimensions.stream().filter(dimension -> !omitted.contains(dimension)).toList();
     long fromMs = EventDays.START_MS + startDay * EventDays.DAY_MS;
     long toMs = EventDays.START_MS + endDay * EventDays.DAY_MS;
     for (int family = 0; family < paths.size(); family++) {
@@ -199,7 +209,7 @@ final class GeneratedTables implements AutoCloseable {
     return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
-  private static InputRows convertEvents(List<Event> batch) {
-    return InputRows.fromEvents(batch, DIMENSIONS);
+  private InputRows convertEvents(List<Event> batch) {
+    return InputRows.fromEvents(batch, allDimensions);
   }
 }

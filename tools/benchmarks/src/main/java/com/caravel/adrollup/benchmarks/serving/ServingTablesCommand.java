@@ -10,14 +10,21 @@ import com.caravel.adrollup.engine.result.RowOrder;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.query.ReportField;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryParser;
+import com.caravel.adrollup.model.query.RequestContext;
+import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.model.query.SortKey;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.serving.build.BuildLimits;
+import com.caravel.adrollup.serving.placement.TableKey;
+import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.serving.table.TableFile;
+import com.caravel.adrollup.serving.table.TableSpec;
 import com.caravel.adrollup.serving.table.TupleList;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSnapshot;
@@ -26,7 +33,10 @@ import com.caravel.adrollup.workload.Catalog;
 import com.caravel.adrollup.workload.GeneratedQuery;
 import com.caravel.adrollup.workload.QueryClass;
 import com.caravel.adrollup.workload.QueryGenerator;
+import com.caravel.adrollup.workload.WideQueries;
+import com.caravel.adrollup.workload.WideSchema;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +47,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.LongFunction;
@@ -111,7 +122,13 @@ public final class ServingTablesCommand implements Callable<Integer> {
     List<Measurement> measurements = new ArrayList<>();
     try (ThreadEventLoop loop = new ThreadEventLoop(InMemoryNetwork::exitWithFailure);
         GeneratedTables tables =
-            new GeneratedTables(directory.resolve("tables"), days, catalog, spanDayCount, limits)) {
+            new GeneratedTables(
+                directory.resolve("tables"),
+                days,
+                catalog,
+                Dimension.BUILT_IN,
+                spanDayCount,
+                limits)) {
       printSizes(tables, catalog);
       TableReports reports = new TableReports(loop, tables);
       LocalGatherer shards =
@@ -126,6 +143,9 @@ public final class ServingTablesCommand implements Callable<Integer> {
       }
       for (GeneratedQuery query : listQueries(queries, firstIndex, 1)) {
         measurements.add(measureQuery(query, reports, shards));
+      }
+      if (days.shape == EventDays.Shape.WIDE) {
+        measurements.addAll(measureDeclaredDashboards(loop, catalog, limits, reports, shards));
       }
       System.out.printf("Merged dictionaries: %d MB%n", reports.engine.getDictionaryBytes() >> 20);
     }
@@ -143,6 +163,47 @@ public final class ServingTablesCommand implements Callable<Integer> {
             ? "Answers were not checked"
             : differenceCount + " answers differ from the shards'");
     return differenceCount == 0 ? 0 : 1;
+  }
+
+  /** Runs each dashboard that has a breakdown as it is, and then by a declared dimension. */
+  private List<Measurement> measureDeclaredDashboards(
+      ThreadEventLoop loop,
+      Catalog catalog,
+      BuildLimits limits,
+      TableReports builtInReports,
+      LocalGatherer shards)
+      throws IOException {
+    TableSpec spec =
+        new TableKey(TableSlot.ofBucket(0).toDeclared(), EventDays.START_MS)
+            .toSpec(catalog.getSchema().listRollupDimensions());
+    List<Measurement> measurements = new ArrayList<>();
+    try (GeneratedTables tables =
+        new GeneratedTables(
+            directory.resolve("declared-tables"),
+            days,
+            catalog,
+            spec.dimensions(),
+            spanDayCount,
+            limits.withBytesPerEvent(BuildLimits.computeDeclaredBytesPerEvent(spec)))) {
+      System.out.println("Tables with declared dimensions:");
+      printSizes(tables, catalog);
+      TableReports reports = new TableReports(loop, tables);
+      QueryGenerator queries = days.createQueries(catalog);
+      // Negative indexes are the warm-up.
+      for (int index = -dashboardCount / 4; index < dashboardCount; index++) {
+        GeneratedQuery query = queries.getQuery(firstIndex + index, QueryClass.DASHBOARD);
+        Optional<ObjectNode> declared =
+            WideQueries.replaceBreakdown(query.request(), new SplittableRandom(index));
+        if (declared.isPresent()) {
+          List<Measurement> pair =
+              List.of(
+                  measureRequest("by built-in", query.request(), builtInReports, shards),
+                  measureRequest("by declared", declared.get(), reports, shards));
+          measurements.addAll(index < 0 ? List.of() : pair);
+        }
+      }
+    }
+    return measurements;
   }
 
   /** Returns the classes' queries interleaved, one in {@code divisor} of the requested number. */
@@ -186,7 +247,22 @@ public final class ServingTablesCommand implements Callable<Integer> {
 
   private Measurement measureQuery(
       GeneratedQuery generated, TableReports reports, LocalGatherer shards) throws IOException {
-    ReportQuery query = ReportQueryParser.parseQuery(generated.request().toString());
+    String size = generated.isLargeAdvertiser() ? " large" : "";
+    return measureRequest(
+        generated.queryClass().name().toLowerCase(Locale.ROOT) + size,
+        generated.request(),
+        reports,
+        shards);
+  }
+
+  private Measurement measureRequest(
+      String queryClass, JsonNode request, TableReports reports, LocalGatherer shards)
+      throws IOException {
+    ReportQuery query =
+        ReportQueryParser.parseQuery(
+            new RequestValue("", request),
+            RequestContext.NONE.withSchema(
+                days.shape == EventDays.Shape.WIDE ? WideSchema.SCHEMA : Schema.BUILT_IN));
     List<PartialResult> edges = reports.computeEdges(query);
     long startNanos = EngineBenchmark.readQueryCpuNanos();
     Optional<PartialResult> report = reports.runReport(query, edges);
@@ -197,9 +273,8 @@ public final class ServingTablesCommand implements Callable<Integer> {
             : Optional.of(shards.runQuery(query, shards.engine(), new Cancellation()).join());
     long shardNanos =
         shardCount == 0 ? 0 : EngineBenchmark.readQueryCpuNanos() - startNanos - tableNanos;
-    String size = generated.isLargeAdvertiser() ? " large" : "";
     return new Measurement(
-        generated.queryClass().name().toLowerCase(Locale.ROOT) + size,
+        queryClass,
         (tableNanos + (report.isPresent() ? 0 : shardNanos)) / 1e6,
         shardNanos / 1e6,
         report.map(PartialResult::getStats).orElse(ScanStats.NONE),
@@ -207,7 +282,7 @@ public final class ServingTablesCommand implements Callable<Integer> {
         report.isPresent()
             && expected.isPresent()
             && !haveEqualRows(query, report.get(), expected.get()),
-        generated.request());
+        request);
   }
 
   private static boolean haveEqualRows(
