@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.caravel.adrollup.benchmarks.fullsize.machine.Bundle;
 import com.caravel.adrollup.benchmarks.fullsize.plan.Deployment;
-import com.caravel.adrollup.benchmarks.fullsize.plan.Fault;
 import com.caravel.adrollup.benchmarks.fullsize.plan.Plan;
 import com.caravel.adrollup.benchmarks.fullsize.plan.Schedule;
 import com.caravel.adrollup.benchmarks.fullsize.result.Results;
@@ -113,7 +112,7 @@ public final class FullSizeCommand {
             (fault.startMs() - startMs) / 1_000,
             (fault.endMs() - startMs) / 1_000,
             fault.getDescription(),
-            fault.fault().kind() == Fault.Kind.CUT
+            fault.fault().cutsSiteOff()
                 ? "from the central machines"
                 : "index %d, host %s".formatted(fault.machine().index(), fault.machine().host()));
       }

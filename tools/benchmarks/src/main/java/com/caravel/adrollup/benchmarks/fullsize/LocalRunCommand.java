@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.caravel.adrollup.benchmarks.fullsize.machine.Bundle;
 import com.caravel.adrollup.benchmarks.fullsize.machine.MachineRun;
 import com.caravel.adrollup.benchmarks.fullsize.machine.TaskGroup;
-import com.caravel.adrollup.benchmarks.fullsize.plan.Fault;
 import com.caravel.adrollup.benchmarks.fullsize.plan.Machine;
 import com.caravel.adrollup.benchmarks.fullsize.plan.Plan;
 import com.caravel.adrollup.benchmarks.fullsize.plan.Schedule;
@@ -157,7 +156,7 @@ final class LocalRunCommand implements Callable<Integer> {
                 ::execute);
       }
       for (Schedule.TimedFault fault : schedule.getFaults()) {
-        if (fault.fault().kind() == Fault.Kind.CUT) {
+        if (fault.fault().cutsSiteOff()) {
           tasks.startTask(() -> cutLink(links, fault));
         }
       }

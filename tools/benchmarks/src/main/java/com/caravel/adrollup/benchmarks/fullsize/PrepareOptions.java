@@ -1,6 +1,7 @@
 package com.caravel.adrollup.benchmarks.fullsize;
 
 import com.caravel.adrollup.benchmarks.fullsize.machine.Bundle;
+import com.caravel.adrollup.benchmarks.fullsize.machine.Directories;
 import com.caravel.adrollup.benchmarks.fullsize.plan.Deployment;
 import com.caravel.adrollup.benchmarks.fullsize.plan.Machine;
 import com.caravel.adrollup.benchmarks.fullsize.plan.Plan;
@@ -15,7 +16,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -182,13 +182,8 @@ final class PrepareOptions {
                   "--scope=" + scope,
                   "--subject=" + token.getLabel())));
     }
-    if (keepsKeys) {
-      return;
-    }
-    try (Stream<Path> paths = Files.walk(bundle.getClusterDirectory().resolve("keys"))) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
+    if (!keepsKeys) {
+      Directories.deleteTree(bundle.getClusterDirectory().resolve("keys"));
     }
   }
 }

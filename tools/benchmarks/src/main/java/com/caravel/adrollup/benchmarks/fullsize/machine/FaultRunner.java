@@ -22,8 +22,11 @@ record FaultRunner(NodeProcess node, ResultWriter results) {
         Schedule.sleepUntil(timed.endMs());
         node.setPaused(false);
       }
-      case KILL, RESTART -> {
-        node.stop(kind == Fault.Kind.KILL);
+      case KILL, RESTART, WIPE -> {
+        node.stop(kind != Fault.Kind.RESTART);
+        if (kind == Fault.Kind.WIPE) {
+          node.deleteData();
+        }
         Schedule.sleepUntil(timed.endMs());
         node.start();
       }

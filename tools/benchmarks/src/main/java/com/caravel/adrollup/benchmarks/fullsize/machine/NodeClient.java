@@ -48,7 +48,7 @@ final class NodeClient {
   /** status is an HTTP status, or one of the negative constants with the exception as body. */
   record Response(int status, String body) {
     boolean isSuccessful() {
-      return status == HttpURLConnection.HTTP_OK;
+      return status == HttpURLConnection.HTTP_OK || status == HttpURLConnection.HTTP_CREATED;
     }
 
     JsonNode parseJson() {
@@ -93,9 +93,13 @@ final class NodeClient {
   }
 
   Response postQuery(Machine node, JsonNode request, Duration timeout) {
+    return postJson(node, "/v1/query", request, timeout);
+  }
+
+  Response postJson(Machine node, String path, JsonNode request, Duration timeout) {
     byte[] bytes = Json.toBytes(request);
     Body body = new Body("application/json", bytes.length, output -> output.write(bytes));
-    return sendRequest(node, "/v1/query", Bundle.Token.ADMIN, body, timeout);
+    return sendRequest(node, path, Bundle.Token.ADMIN, body, timeout);
   }
 
   Response postEvents(

@@ -34,6 +34,7 @@ final class NodeProcess implements AutoCloseable {
   private final ProcessBuilder builder;
   private final ResultWriter results;
   private final Path logFile;
+  private final Path dataDirectory;
   private volatile @Nullable Process process;
   private boolean isClosed;
 
@@ -41,6 +42,7 @@ final class NodeProcess implements AutoCloseable {
   NodeProcess(MachineContext context, Bundle bundle, Path workDirectory) throws IOException {
     results = context.results();
     logFile = workDirectory.resolve("node.log");
+    dataDirectory = workDirectory.resolve("data");
     Path configDirectory = Files.createDirectories(workDirectory.resolve("config"));
     try (DirectoryStream<Path> files =
         Files.newDirectoryStream(bundle.getConfigDirectory(context.machine()))) {
@@ -50,7 +52,7 @@ final class NodeProcess implements AutoCloseable {
     }
     Path configFile = configDirectory.resolve("node.json");
     ObjectNode config = (ObjectNode) Json.MAPPER.readTree(configFile.toFile());
-    config.put("data_dir", workDirectory.resolve("data").toString());
+    config.put("data_dir", dataDirectory.toString());
     config.put("audit_log_file", workDirectory.resolve("audit.log").toString());
     Files.write(configFile, Json.toBytes(config));
     Deployment deployment = context.schedule().getDeployment();
@@ -101,6 +103,11 @@ final class NodeProcess implements AutoCloseable {
         stopped.destroyForcibly().waitFor();
       }
     }
+  }
+
+  /** The node must be stopped. */
+  void deleteData() throws IOException {
+    Directories.deleteTree(dataDirectory);
   }
 
   void setPaused(boolean isPaused) {

@@ -19,6 +19,7 @@ final class Sampler {
       Pattern.compile("^(?:adrollup_|(?=jvm_))(\\w+)(\\{.*})? (\\S+)$", Pattern.MULTILINE);
   private static final Pattern OMITTED_METRIC =
       Pattern.compile("_bucket$|_info$|timestamp|^http_request_duration|^disk_|^ingest_token");
+  private static final Pattern SERVICE_LABEL = Pattern.compile("service=\"([^\"]+)\"");
   private static final Pattern SITE_LABEL = Pattern.compile("site=\"([^\"]+)\"");
 
   private final MachineContext context;
@@ -58,7 +59,10 @@ final class Sampler {
     }
   }
 
-  /** Sums each metric over its labels, but keeps the watermark lag of each site. */
+  /**
+   * Sums each metric over its labels, and each service's counters too. Keeps each site's watermark
+   * lag.
+   */
   private @Nullable Map<String, Double> readMetrics(Map<String, Long> increases) {
     NodeClient.Response response =
         context.client().fetchMetrics(context.machine(), METRICS_TIMEOUT);
@@ -81,6 +85,10 @@ final class Sampler {
         counters.merge(name.replace("_seconds_", "_ms_"), Math.round(value * 1_000), Long::sum);
       } else if (name.endsWith("_total")) {
         counters.merge(name, Math.round(value), Long::sum);
+        Matcher service = SERVICE_LABEL.matcher(Objects.requireNonNullElse(matcher.group(2), ""));
+        if (service.find()) {
+          counters.merge(service.group(1) + "." + name, Math.round(value), Long::sum);
+        }
       } else {
         gauges.merge(name, value, Double::sum);
       }

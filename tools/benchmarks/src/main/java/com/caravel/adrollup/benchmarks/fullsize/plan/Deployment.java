@@ -21,6 +21,8 @@ public record Deployment(
     String centralJavaOptions) {
   public static final String FILE_NAME = "deployment.json";
 
+  static final String ZONE_PREFIX = "zone:";
+
   private static final Pattern TARGET = Pattern.compile("(site|central):(\\d{1,6})");
 
   public Deployment {
@@ -42,6 +44,17 @@ public record Deployment(
   /** Returns the sites in the order of the hosts file, which is that of their traffic shares. */
   public List<String> getSites() {
     return getMachines(Machine.Role.SITE).stream().map(Machine::site).distinct().toList();
+  }
+
+  /** Resolves a target like {@link #findMachine}, or {@code zone:NAME} to that zone's machines. */
+  public List<Machine> findMachines(String target) {
+    if (!target.startsWith(ZONE_PREFIX)) {
+      return List.of(findMachine(target));
+    }
+    List<Machine> members =
+        machines.stream().filter(machine -> target.equals(ZONE_PREFIX + machine.zone())).toList();
+    Plan.checkValue(!members.isEmpty(), "target=%s has no machines".formatted(target));
+    return members;
   }
 
   /**

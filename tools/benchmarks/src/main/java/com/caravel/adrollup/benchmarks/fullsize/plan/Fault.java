@@ -5,7 +5,7 @@ import java.util.Locale;
 /**
  * A fault that starts {@code startSecond} after its phase and lasts for {@code seconds}.
  *
- * @param target a machine as {@code ROLE:INDEX}; see {@link Deployment#findMachine}
+ * @param target {@code ROLE:INDEX} or {@code zone:NAME}; see {@link Deployment#findMachines}
  * @param factor how many times slower a {@code slow} node runs
  * @param sliceMs for how long a {@code slow} node runs between two stops; 5 by default
  * @param percent the share of its outgoing packets that a machine with {@code loss} drops
@@ -20,7 +20,7 @@ public record Fault(
     double percent) {
   private static final double DEFAULT_SLICE_MS = 5;
 
-  /** The target's own command applies the first four kinds, and the operator the others. */
+  /** The target's own command applies the first five kinds, and the operator the others. */
   public enum Kind {
     /** Short cycles of SIGSTOP and SIGCONT. */
     SLOW,
@@ -29,8 +29,10 @@ public record Fault(
     KILL,
     /** SIGTERM, and a start once the node has exited and the fault has ended. */
     RESTART,
+    /** SIGKILL, and a start with an empty data directory at the fault's end. */
+    WIPE,
     LOSS,
-    /** Cuts the link between the target's site and the central nodes. */
+    /** Cuts the link between the target's site and the central nodes, or all links of a zone. */
     CUT;
 
     public boolean isNetworkFault() {
@@ -51,6 +53,11 @@ public record Fault(
         kind != Kind.SLOW || factor >= 1,
         "factor=%s of target=%s must be at least 1".formatted(factor, target));
     sliceMs = sliceMs > 0 ? sliceMs : DEFAULT_SLICE_MS;
+  }
+
+  /** Returns whether this cuts a site off, which leaves each machine healthy. */
+  public boolean cutsSiteOff() {
+    return kind == Kind.CUT && !target.startsWith(Deployment.ZONE_PREFIX);
   }
 
   Fault scaleTime(double scale) {

@@ -7,15 +7,24 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One line of the hosts file.
  *
  * @param site a site's name, {@code central} or {@code client}
+ * @param zone a central machine's zone, or null
  * @param progressPort the port on which a site machine publishes its progress in bulk loads
  */
 public record Machine(
-    int index, String name, String site, String host, int httpPort, int rpcPort, int progressPort) {
+    int index,
+    String name,
+    String site,
+    @Nullable String zone,
+    String host,
+    int httpPort,
+    int rpcPort,
+    int progressPort) {
   private static final int DEFAULT_HTTP_PORT = 7443;
   private static final int DEFAULT_RPC_PORT = 7444;
 
@@ -30,7 +39,7 @@ public record Machine(
     }
   }
 
-  /** Parses lines of the form {@code SITE HOST [HTTP_PORT RPC_PORT [PROGRESS_PORT]]}. */
+  /** Parses lines of the form {@code SITE[:ZONE] HOST [HTTP_PORT RPC_PORT [PROGRESS_PORT]]}. */
   public static List<Machine> parseHosts(List<String> lines) {
     List<Machine> machines = new ArrayList<>();
     Map<String, Integer> countsBySite = new HashMap<>();
@@ -50,6 +59,7 @@ public record Machine(
               machines.size(),
               site + "-" + countsBySite.merge(site, 1, Integer::sum),
               site,
+              fields[0].equals(site) ? null : fields[0].substring(site.length() + 1),
               fields[1],
               fields.length > 2 ? Integer.parseInt(fields[2]) : DEFAULT_HTTP_PORT,
               rpcPort,

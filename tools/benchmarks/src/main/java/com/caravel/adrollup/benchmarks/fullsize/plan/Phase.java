@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param selection the part of the query mix that is sent
  * @param allowsPartial whether a {@code partial} answer is expected, and therefore not a miss
+ * @param createsStatements whether the first client requests one statement after another
  * @param profiled the machines whose nodes are profiled, as {@code ROLE:INDEX}
  * @param limit the least time that the hardware could need, which the summary quotes
  */
@@ -22,6 +23,7 @@ public record Phase(
     @Nullable Bulk bulk,
     List<Fault> faults,
     boolean allowsPartial,
+    boolean createsStatements,
     List<String> profiled,
     String limit) {
   /**
@@ -72,6 +74,7 @@ public record Phase(
                 bulk.copyTarget()),
         faults.stream().map(fault -> fault.scaleTime(timeScale)).toList(),
         allowsPartial,
+        createsStatements,
         profiled,
         isUnchanged ? limit : "");
   }

@@ -23,8 +23,8 @@ public final class Schedule {
       return switch (fault.kind()) {
         case SLOW -> "slow %s by %.0f".formatted(machine.name(), fault.factor());
         case LOSS -> "loss of %s%% on %s".formatted(fault.percent(), machine.name());
-        case CUT -> "cut " + machine.site();
-        case PAUSE, KILL, RESTART -> fault.kind().getLabel() + " " + machine.name();
+        case CUT -> "cut " + (fault.cutsSiteOff() ? machine.site() : machine.name());
+        case PAUSE, KILL, RESTART, WIPE -> fault.kind().getLabel() + " " + machine.name();
       };
     }
   }
@@ -188,22 +188,25 @@ public final class Schedule {
   /** In a small cluster, several targets can be one machine, which then gets the first fault. */
   private void addFaults(int phaseIndex) {
     for (Fault fault : getPhase(phaseIndex).faults()) {
-      Machine machine =
-          fault.kind() == Fault.Kind.CUT
-              ? findSiteMachine(fault.target())
-              : deployment.findMachine(fault.target());
-      long startMs = getPhaseStartMs(phaseIndex) + toMillis(fault.startSecond());
-      if (faults.stream()
-          .noneMatch(
-              other ->
-                  other.phaseIndex() == phaseIndex
-                      && other.machine().equals(machine)
-                      && other.fault().kind() == fault.kind()
-                      && other.startMs() == startMs)) {
-        faults.add(
-            new TimedFault(
-                phaseIndex, fault, machine, startMs, startMs + toMillis(fault.seconds())));
-      }
+      List<Machine> machines =
+          fault.cutsSiteOff()
+              ? List.of(findSiteMachine(fault.target()))
+              : deployment.findMachines(fault.target());
+      machines.forEach(machine -> addFault(phaseIndex, fault, machine));
+    }
+  }
+
+  private void addFault(int phaseIndex, Fault fault, Machine machine) {
+    long startMs = getPhaseStartMs(phaseIndex) + toMillis(fault.startSecond());
+    if (faults.stream()
+        .noneMatch(
+            other ->
+                other.phaseIndex() == phaseIndex
+                    && other.machine().equals(machine)
+                    && other.fault().kind() == fault.kind()
+                    && other.startMs() == startMs)) {
+      faults.add(
+          new TimedFault(phaseIndex, fault, machine, startMs, startMs + toMillis(fault.seconds())));
     }
   }
 

@@ -159,6 +159,9 @@ public sealed interface Entry {
     public static final int FINAL_COUNT = 2;
   }
 
+  /** A request for a statement. errorCode is null if the statement was created. */
+  record Statement(long sentMs, long receivedMs, @Nullable String errorCode) implements Entry {}
+
   /** A process fault as applied; factor is the elapsed time over the node's running time. */
   record AppliedFault(int phaseIndex, Fault.Kind kind, long startMs, long endMs, double factor)
       implements Entry {}

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.benchmarks.fullsize.summary;
 
 import com.caravel.adrollup.benchmarks.fullsize.plan.EventStream;
-import com.caravel.adrollup.benchmarks.fullsize.plan.Fault;
 import com.caravel.adrollup.benchmarks.fullsize.plan.Machine;
 import com.caravel.adrollup.benchmarks.fullsize.plan.Schedule;
 import com.caravel.adrollup.benchmarks.fullsize.result.Entry;
@@ -99,7 +98,7 @@ record MachineTables(Results results) {
               .filter(entry -> entry.kind() == fault.fault().kind())
               .filter(entry -> entry.startMs() >= fault.startMs())
               .findFirst();
-      if (fault.fault().kind() != Fault.Kind.CUT
+      if (!fault.fault().cutsSiteOff()
           && (applied.isPresent() || fault.fault().kind().isNetworkFault())) {
         table.addRow(formatFault(fault, applied));
       }

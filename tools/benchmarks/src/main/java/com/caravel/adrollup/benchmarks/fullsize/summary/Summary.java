@@ -41,6 +41,7 @@ public record Summary(Results results) {
     new LatencyTables(results).printReports(output);
     new ScanTable(results).printTo(output);
     new LatencyTables(results).printIngest(output);
+    new ZoneTable(results).printTo(output);
     new MachineTables(results).printFaults(output);
     new MachineTables(results).printLag(output);
     new MachineTables(results).printResources(output);

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.benchmarks.fullsize.summary;
 
 import com.caravel.adrollup.benchmarks.fullsize.plan.EventStream;
-import com.caravel.adrollup.benchmarks.fullsize.plan.Fault;
 import com.caravel.adrollup.benchmarks.fullsize.plan.Machine;
 import com.caravel.adrollup.benchmarks.fullsize.plan.Phase;
 import com.caravel.adrollup.benchmarks.fullsize.plan.Schedule;
@@ -75,7 +74,7 @@ final class TimeTable {
     OptionalLong cutEndMs =
         schedule.getFaults().stream()
             .filter(fault -> fault.phaseIndex() == stream.phaseIndex())
-            .filter(fault -> fault.fault().kind() == Fault.Kind.CUT)
+            .filter(fault -> fault.fault().cutsSiteOff())
             .mapToLong(Schedule.TimedFault::endMs)
             .max();
     // After a cut, the replay ends when the live events of the cut have arrived too.

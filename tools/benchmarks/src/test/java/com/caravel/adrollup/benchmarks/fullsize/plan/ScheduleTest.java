@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.model.Json;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,7 +22,9 @@ class ScheduleTest {
     List<String> lines = new ArrayList<>(List.of("# A comment", ""));
     IntStream.range(0, 3 * siteCount)
         .forEach(index -> lines.add("site%d host".formatted(index / 3)));
-    lines.addAll(Collections.nCopies(3 * shardCount, "central:x host 9000 9001"));
+    for (String zone : List.of("x", "y", "z")) {
+      lines.addAll(Collections.nCopies(shardCount, "central:%s host 9000 9001".formatted(zone)));
+    }
     lines.add("client host");
     return new Deployment(1, "test", Machine.parseHosts(lines), Map.of(), "", "");
   }
@@ -55,6 +59,30 @@ class ScheduleTest {
                   .toArray())
           .isEqualTo(LongStream.range(0, stream.delivery().getBatchCount()).toArray());
     }
+  }
+
+  @Test
+  void faultOfAZoneAffectsExactlyItsMachines() throws IOException {
+    Plan plan = Plan.parseText(Files.readString(Path.of("plans/zones.json")));
+    Schedule schedule = new Schedule(createDeployment(6, 4), plan, START_MS);
+    long timeMs = schedule.getFaults().getFirst().startMs();
+    assertThat(schedule.getDeployment().machines())
+        .filteredOn(machine -> !schedule.isHealthy(machine, timeMs, timeMs))
+        .extracting(Machine::name)
+        .containsExactly("central-1", "central-2", "central-3", "central-4");
+  }
+
+  @Test
+  void oneMachineCopiesOnlyTheReplayedStream() throws IOException {
+    Plan plan = Plan.parseText(Files.readString(Path.of("plans/replay.json")));
+    Schedule schedule = new Schedule(createDeployment(6, 4), plan, START_MS);
+    List<Long> copiedCounts = new ArrayList<>();
+    for (Machine machine : schedule.getDeployment().machines()) {
+      schedule.getStreams().stream()
+          .filter(stream -> schedule.isCopySender(machine, stream))
+          .forEach(stream -> copiedCounts.add(stream.getEventCount()));
+    }
+    assertThat(copiedCounts).containsExactly(3_000_000_000L);
   }
 
   @Test
