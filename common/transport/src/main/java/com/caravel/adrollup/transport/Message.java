@@ -37,7 +37,7 @@ public record Message<T>(T body, List<ByteBuffer> payloadParts) {
     return result.flip();
   }
 
-  private static long countBytes(List<ByteBuffer> buffers) {
+  static long countBytes(List<ByteBuffer> buffers) {
     long byteCount = 0;
     for (ByteBuffer buffer : buffers) {
       byteCount += buffer.remaining();

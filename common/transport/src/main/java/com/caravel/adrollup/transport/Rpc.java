@@ -56,6 +56,8 @@ public final class Rpc {
   private final TopologyStore topologyStore;
   private final Map<String, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
   private final LongAdder sentBytes = new LongAdder();
+  private final CrossZoneTraffic crossZoneTraffic = new CrossZoneTraffic();
+  private final TopologyFetcher topologyFetcher;
 
   public Rpc(
       String nodeName,
@@ -68,6 +70,7 @@ public final class Rpc {
     this.loop = loop;
     this.network = network;
     this.topologyStore = topologyStore;
+    topologyFetcher = new TopologyFetcher(loop, topologyStore, this::installTopology);
     network.setReceiver(this::receiveRequest);
   }
 
@@ -79,6 +82,10 @@ public final class Rpc {
   /** Returns the size of all requests and responses to other nodes, without framing and TLS. */
   public long getSentBytes() {
     return sentBytes.sum();
+  }
+
+  public CrossZoneTraffic getCrossZoneTraffic() {
+    return crossZoneTraffic;
   }
 
   /** Works like {@link Network#prepareConnections}. */
@@ -128,8 +135,9 @@ public final class Rpc {
       long timeoutMs,
       EnvelopeReader<T> responseReader) {
     int formatVersion = selectRequestVersion(targetName);
+    List<ByteBuffer> buffers = encodeMessage(formatVersion, endpoint.name(), request);
     return network
-        .send(targetName, lane, encodeMessage(formatVersion, endpoint.name(), request), timeoutMs)
+        .send(targetName, lane, countCrossZoneBytes(targetName, endpoint.name(), buffers), timeoutMs)
         .whenCompleteAsync((_, _) -> {}, loop::dispatch)
         .thenCompose(response -> readEnvelope(response, responseReader));
   }
@@ -201,7 +209,7 @@ public final class Rpc {
             new Caller(peerName, request.generation(), request.topologyVersion()),
             body,
             request.payload())
-        .thenApply(response -> encodeResponse(Envelope.SUCCESS, response));
+        .thenApply(response -> countCrossZoneBytes(peerName, registration.endpoint().name(), encodeResponse(Envelope.SUCCESS, response)));
   }
 
   private <T> CompletableFuture<T> readEnvelope(ByteBuffer message, EnvelopeReader<T> reader) {
@@ -226,16 +234,11 @@ public final class Rpc {
     if (envelope.topologyVersion() <= topologyStore.getTopology().version()) {
       return reader.read(envelope);
     }
-    return sendRequest(
-            peerName,
-            Lane.CONTROL,
-            GET_TOPOLOGY,
-            Empty.MESSAGE,
-            TOPOLOGY_TIMEOUT_MS,
-            response -> topologyStore.install(decodeResponse(GET_TOPOLOGY, response).body()))
+    return topologyFetcher
+        .awaitVersion(peerName, envelope.topologyVersion())
         .thenCompose(
             installed -> {
-              if (installed.version() < envelope.topologyVersion()) {
+              if (!installed) {
                 throw ServiceException.unavailable(
                     "topology_unavailable",
                     "node=%s did not supply topology version=%d"
@@ -244,6 +247,23 @@ public final class Rpc {
               }
               return Futures.invokeSafely(() -> reader.read(envelope));
             });
+  }
+
+  private CompletableFuture<Topology> installTopology(String peerName) {
+    return sendRequest(
+        peerName,
+        Lane.CONTROL,
+        GET_TOPOLOGY,
+        Empty.MESSAGE,
+        TOPOLOGY_TIMEOUT_MS,
+        response -> topologyStore.install(decodeResponse(GET_TOPOLOGY, response).body()));
+  }
+
+  private List<ByteBuffer> countCrossZoneBytes(
+      String peerName, String endpointName, List<ByteBuffer> buffers) {
+    crossZoneTraffic.recordMessage(
+        topologyStore.getTopology(), nodeName, peerName, endpointName, Message.countBytes(buffers));
+    return buffers;
   }
 
   private boolean allowsRetiredCallers(String endpointName) {
