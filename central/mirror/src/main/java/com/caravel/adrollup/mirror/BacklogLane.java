@@ -142,6 +142,10 @@ final class BacklogLane {
     readersByNode.clear();
   }
 
+  boolean hasReaders() {
+    return !readersByNode.isEmpty();
+  }
+
   long getCachedBytes() {
     return leadingCache.cachedBytes + trailingCache.cachedBytes;
   }

@@ -3,11 +3,15 @@ package com.caravel.adrollup.mirror;
 import com.caravel.adrollup.transport.Message;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Collects one part of several chunks for a response. */
 final class Delivery {
   private static final int MAX_PAYLOAD_BYTES = Message.MAX_PAYLOAD_BYTES / 4;
+  private static final Comparator<Chunk> OFFSET_ORDER =
+      Comparator.comparing((Chunk chunk) -> chunk.getRun().stream())
+          .thenComparingLong(chunk -> chunk.getRun().range().start());
 
   private final int partIndex;
   private final int maxBytes;
@@ -43,11 +47,29 @@ final class Delivery {
     return byteCount >= Math.min(minBytes, maxBytes);
   }
 
+  /** Joins adjacent chunks, because a replica needs at least one task for each run. */
   List<BatchRun> getRuns() {
-    return chunks.stream().map(Chunk::getRun).toList();
+    List<BatchRun> runs = new ArrayList<>();
+    for (Chunk chunk : sortChunks()) {
+      BatchRun run = chunk.getRun();
+      boolean adjacent =
+          !runs.isEmpty()
+              && runs.getLast().stream().equals(run.stream())
+              && runs.getLast().range().end() == run.range().start();
+      runs.add(
+          adjacent
+              ? new BatchRun(run.stream(), runs.removeLast().range().start(), run.range().end())
+              : run);
+    }
+    return runs;
   }
 
   List<ByteBuffer> createPayload() {
-    return chunks.stream().map(chunk -> ByteBuffer.wrap(chunk.getFrames(partIndex))).toList();
+    return sortChunks().stream().map(chunk -> ByteBuffer.wrap(chunk.getFrames(partIndex))).toList();
+  }
+
+  private List<Chunk> sortChunks() {
+    chunks.sort(OFFSET_ORDER);
+    return chunks;
   }
 }

@@ -167,7 +167,8 @@ final class FreshLane implements ChunkFetcher.Listener {
     }
   }
 
-  private long getUnreadBytes() {
+  /** Returns the size of the chunks that no reader has taken. */
+  long getUnreadBytes() {
     return entriesBySequence.tailMap(unreadSequence, true).values().stream()
         .mapToLong(entry -> entry.chunk().getSizeBytes())
         .sum();

@@ -31,6 +31,9 @@ final class GroupMirror {
   private static final long UNUSED_TIMEOUT_MS = 5_000;
   private static final long IDLE_TIMEOUT_MS = 5_000;
 
+  /** A response with fewer bytes is small. Its message costs about as much CPU time as its rows. */
+  private static final long MIN_RESPONSE_BYTES = 256 << 10;
+
   private record Waiter(
       String nodeName,
       FreshRequest request,
@@ -57,6 +60,7 @@ final class GroupMirror {
   private @Nullable String problem;
   private @Nullable Timer notificationTimer;
   private long updateCount;
+  private long notifiedSequence;
   private long lastUpdateMs;
   private long readerExpiryMs;
   private long unusedExpiryMs;
@@ -102,7 +106,9 @@ final class GroupMirror {
             partIndex,
             resumed ? cursor.sequence() : freshLane.getNextSequence(),
             new CompletableFuture<>());
-    boolean hasData = request.maxBytes() > 0 && waiter.sequence() < freshLane.getNextSequence();
+    // A few chunks that have arrived since the last notification wait for the next.
+    long dueSequence = getSizeDelayMs() > 0 ? notifiedSequence : freshLane.getNextSequence();
+    boolean hasData = request.maxBytes() > 0 && waiter.sequence() < dueSequence;
     Waiter answerable =
         !resumed || hasData || cursor.updateCount() != updateCount
             ? waiter
@@ -151,8 +157,16 @@ final class GroupMirror {
         && context.routing().hasSameParts(new Routing(topology));
   }
 
-  /** Runs once per poll interval. */
-  void runMaintenance(long capacityBytes) {
+  boolean usesFreshCache() {
+    return hasReaders() || freshLane.getCachedBytes() > 0;
+  }
+
+  boolean usesBacklogCache() {
+    return backlogLane.hasReaders();
+  }
+
+  /** Runs once per poll interval, with the size of each lane's cache. */
+  void runMaintenance(long freshCapacityBytes, long backlogCapacityBytes) {
     Topology topology = environment.topology();
     long idleIntervalMs = MirrorSettings.getIdlePollIntervalMs(topology);
     if (!poller.hasCheckpointWithin(idleIntervalMs + MirrorSettings.getPollIntervalMs(topology))) {
@@ -163,8 +177,8 @@ final class GroupMirror {
     lastPollMs = context.getNowMs();
     poller.startRound();
     health.recordReaderDelay(readerDelays.computeMedianMs(context.getNowMs()));
-    freshLane.runMaintenance(capacityBytes / 2);
-    backlogLane.runMaintenance(capacityBytes / 2);
+    freshLane.runMaintenance(freshCapacityBytes);
+    backlogLane.runMaintenance(backlogCapacityBytes);
     if ((hasReaders() || context.getNowMs() < releaseRequestExpiryMs) && stripe.index() == 0) {
       releaser.runMaintenance();
     }
@@ -238,14 +252,27 @@ final class GroupMirror {
     if (freshLane.isIdle()
         && context.getNowMs() - lastUpdateMs
             >= Math.max(
-                MirrorSettings.getMinUpdateIntervalMs(environment.topology()),
+                Math.max(
+                    MirrorSettings.getMinUpdateIntervalMs(environment.topology()),
+                    getSizeDelayMs()),
                 groupIdle ? MirrorSettings.getIdleSilenceMs(environment.topology(), stripe) : 0)) {
       notifyReaders();
     }
   }
 
+  /** Returns the time after a notification during which the unread chunks do not justify one. */
+  private long getSizeDelayMs() {
+    return freshLane.getUnreadBytes() < MIN_RESPONSE_BYTES * context.routing().getPartCount()
+        ? MirrorSettings.getSmallUpdateIntervalMs(environment.topology())
+        : 0;
+  }
+
   /** Keeps the rate of a mirror's responses bounded, however many replicas it has. */
   private void scheduleNotification() {
+    if (context.getNowMs() - lastUpdateMs < getSizeDelayMs()) {
+      // The next round's batches, its checkpoint or the heartbeat will notify the readers.
+      return;
+    }
     long delayMs =
         lastUpdateMs
             + MirrorSettings.getMinUpdateIntervalMs(environment.topology())
@@ -263,6 +290,7 @@ final class GroupMirror {
       notificationTimer = null;
     }
     updateCount++;
+    notifiedSequence = freshLane.getNextSequence();
     lastUpdateMs = context.getNowMs();
     connectivity = poller.getConnectivity();
     problem = describeProblem();

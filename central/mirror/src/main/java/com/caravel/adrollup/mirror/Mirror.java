@@ -86,7 +86,7 @@ public final class Mirror {
       }
       mirror = new GroupMirror(environment, client, disks, health, group, stripe);
       mirrorsByStripe.put(stripe.getName(), mirror);
-      mirror.runMaintenance(getCapacityBytesPerStripe());
+      maintainMirror(mirror);
       scheduleMaintenance();
     }
     mirror.recordRequest();
@@ -108,7 +108,7 @@ public final class Mirror {
     Map<String, MirrorStatus.Traffic> trafficByGroup = new TreeMap<>(closedTrafficByGroup);
     mirrorsByStripe.forEach(
         (_, mirror) -> {
-          mirror.runMaintenance(getCapacityBytesPerStripe());
+          maintainMirror(mirror);
           trafficByGroup.merge(
               mirror.getGroupName(), mirror.getTraffic(), MirrorStatus.Traffic::plus);
         });
@@ -134,8 +134,16 @@ public final class Mirror {
     }
   }
 
-  private long getCapacityBytesPerStripe() {
+  private void maintainMirror(GroupMirror mirror) {
+    mirror.runMaintenance(
+        getCapacityBytes(mirror, GroupMirror::usesFreshCache),
+        getCapacityBytes(mirror, GroupMirror::usesBacklogCache));
+  }
+
+  /** Divides one lane's half of the cache among mirror and the others that use that lane. */
+  private long getCapacityBytes(GroupMirror mirror, Predicate<GroupMirror> usesLane) {
     return MirrorSettings.getCacheBytes(environment.settings())
-        / Math.max(1, mirrorsByStripe.size());
+        / 2
+        / mirrorsByStripe.values().stream().filter(usesLane.or(mirror::equals)).count();
   }
 }

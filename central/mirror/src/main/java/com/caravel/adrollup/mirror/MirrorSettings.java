@@ -41,6 +41,8 @@ public final class MirrorSettings {
   private static final int MIN_POLLS_PER_MAX_LAG = 8;
   private static final long MIN_TIMEOUT_UNIT_MS = 250;
   private static final long MAX_UPDATE_INTERVAL_MS = 1_000;
+  private static final long MAX_SMALL_UPDATE_INTERVAL_MS = 375;
+  private static final int MIN_SHARDS_FOR_SKIPPED_ROUNDS = 8;
   private static final long MIN_CACHE_BYTES = 64 << 10;
   private static final long MAX_DEFAULT_CACHE_BYTES = 4L << 30;
 
@@ -87,7 +89,20 @@ public final class MirrorSettings {
   }
 
   static long getHeartbeatIntervalMs(Topology topology) {
-    return Math.max(getMinUpdateIntervalMs(topology), getPollIntervalMs(topology) * 3 / 2);
+    long pollIntervalMs = getPollIntervalMs(topology);
+    return Math.max(
+        getMinUpdateIntervalMs(topology),
+        Math.max(pollIntervalMs * 3 / 2, getSmallUpdateIntervalMs(topology) + pollIntervalMs));
+  }
+
+  /**
+   * Returns the minimum time before a response with few rows. It skips every second round in a
+   * cluster whose messages would otherwise cost more than their rows.
+   */
+  static long getSmallUpdateIntervalMs(Topology topology) {
+    return topology.shards().size() < MIN_SHARDS_FOR_SKIPPED_ROUNDS
+        ? 0
+        : Math.min(MAX_SMALL_UPDATE_INTERVAL_MS, getPollIntervalMs(topology) * 3 / 2);
   }
 
   /**

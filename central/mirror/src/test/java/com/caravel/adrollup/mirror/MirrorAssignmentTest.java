@@ -9,6 +9,7 @@ import com.caravel.adrollup.simulation.Simulation;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,5 +33,24 @@ class MirrorAssignmentTest {
     assertThat(stripeCountsByNode.values())
         .hasSize(expectedMirrorCount)
         .allMatch(count -> count <= maxStripeCount);
+  }
+
+  @Test
+  void spreadsAGroupsMirrorsAndEachStripesSuccessorsOverTheZones() {
+    List<String> zones = List.of("x", "y", "z");
+    Topology topology =
+        Simulation.createZonedTopology(List.of("a", "b", "c", "d"), 16, Settings.DEFAULTS, zones);
+    for (SiteGroup group : topology.groups()) {
+      List<List<String>> zonesByStripe =
+          Stripe.listStripes(topology, group).stream()
+              .map(
+                  stripe ->
+                      MirrorAssignment.rankCandidates(topology, stripe, "central-1").stream()
+                          .map(name -> topology.getNode(name).zone())
+                          .toList())
+              .toList();
+      assertThat(zonesByStripe.stream().map(List::getFirst)).hasSameElementsAs(zones);
+      assertThat(zonesByStripe).allMatch(ranked -> ranked.subList(0, 3).containsAll(zones));
+    }
   }
 }

@@ -200,7 +200,7 @@ final class FoldQueue {
       Coverage added = run.toCoverage().difference(getReceived());
       queued = queued.union(added);
       List<OffsetRange> ranges = added.getRanges(run.stream());
-      FrameRun source = ranges.size() > 1 ? received.splitFrames() : received;
+      FrameRun source = ranges.size() > 1 ? received.alignFrames(added) : received;
       for (OffsetRange range : ranges) {
         FrameRun selected = source.selectRange(range);
         handoffLog.addBatches(selected.run(), selected.frames());

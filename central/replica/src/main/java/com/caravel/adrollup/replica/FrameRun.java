@@ -40,6 +40,20 @@ record FrameRun(BatchRun run, List<BatchFrame> frames) {
     return new FrameRun(new BatchRun(run.stream(), range), selected);
   }
 
+  /** Returns the same batches, in frames that are each inside or outside selected. */
+  FrameRun alignFrames(Coverage selected) {
+    List<BatchFrame> aligned = new ArrayList<>();
+    long offset = run.range().start();
+    for (BatchFrame frame : frames) {
+      Coverage batches =
+          new BatchRun(run.stream(), offset, offset + frame.getBatchCount()).toCoverage();
+      boolean isPartial = selected.intersects(batches) && !selected.containsAll(batches);
+      aligned.addAll(isPartial ? frame.splitFrame() : List.of(frame));
+      offset += frame.getBatchCount();
+    }
+    return new FrameRun(run, aligned);
+  }
+
   /** Returns the same batches, each in a frame of its own. */
   FrameRun splitFrames() {
     return new FrameRun(

@@ -64,9 +64,14 @@ final class ReplicationFixture {
 
   /** Starts a cluster with a round trip of 250 ms between its one site and the central nodes. */
   ReplicationFixture(long seed, int shardCount, Settings settings) {
+    this(seed, shardCount, settings, List.of(""));
+  }
+
+  /** Assigns zones to the central nodes in turn. */
+  ReplicationFixture(long seed, int shardCount, Settings settings, List<String> zones) {
     Topology topology =
-        Simulation.createTopology(
-            List.of(SITE), shardCount, settings.with(LogSettings.DISK_RESERVE.key(), "0B"));
+        Simulation.createZonedTopology(
+            List.of(SITE), shardCount, settings.with(LogSettings.DISK_RESERVE.key(), "0B"), zones);
     simulation = new Simulation(seed, topology);
     siteNodes = topology.getGroup(SITE).nodes();
     centralNodes = topology.getCentralNodes().stream().map(NodeSpec::name).toList();

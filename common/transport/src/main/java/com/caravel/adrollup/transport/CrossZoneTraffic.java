@@ -21,7 +21,8 @@ public final class CrossZoneTraffic {
 
   /** Returns a copy of the counters, in order. */
   public Map<Key, Long> getSentBytes() {
-    Map<Key, Long> copy = new TreeMap<>(Comparator.comparing(Key::zone).thenComparing(Key::service));
+    Map<Key, Long> copy =
+        new TreeMap<>(Comparator.comparing(Key::zone).thenComparing(Key::service));
     copy.putAll(sentBytesByKey);
     return copy;
   }

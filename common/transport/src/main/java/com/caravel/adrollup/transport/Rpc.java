@@ -137,7 +137,8 @@ public final class Rpc {
     int formatVersion = selectRequestVersion(targetName);
     List<ByteBuffer> buffers = encodeMessage(formatVersion, endpoint.name(), request);
     return network
-        .send(targetName, lane, countCrossZoneBytes(targetName, endpoint.name(), buffers), timeoutMs)
+        .send(
+            targetName, lane, countCrossZoneBytes(targetName, endpoint.name(), buffers), timeoutMs)
         .whenCompleteAsync((_, _) -> {}, loop::dispatch)
         .thenCompose(response -> readEnvelope(response, responseReader));
   }
@@ -209,7 +210,12 @@ public final class Rpc {
             new Caller(peerName, request.generation(), request.topologyVersion()),
             body,
             request.payload())
-        .thenApply(response -> countCrossZoneBytes(peerName, registration.endpoint().name(), encodeResponse(Envelope.SUCCESS, response)));
+        .thenApply(
+            response ->
+                countCrossZoneBytes(
+                    peerName,
+                    registration.endpoint().name(),
+                    encodeResponse(Envelope.SUCCESS, response)));
   }
 
   private <T> CompletableFuture<T> readEnvelope(ByteBuffer message, EnvelopeReader<T> reader) {

@@ -52,7 +52,7 @@ final class TopologyFetcher {
       startFetch(waiters.getFirst());
     }
     if (!hedgeScheduled
- && waiters.stream().anyMatch(waiter -> !sourceNames.contains(waiter.peerName()))) {
+        && waiters.stream().anyMatch(waiter -> !sourceNames.contains(waiter.peerName()))) {
       hedgeScheduled = true;
       loop.schedule(MAX_SHARED_WAIT_MS, this::fetchFromAllPeers);
     }

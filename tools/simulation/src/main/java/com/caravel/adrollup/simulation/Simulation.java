@@ -2,7 +2,9 @@ package com.caravel.adrollup.simulation;
 
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.model.topology.TopologyBuilder;
 import com.caravel.adrollup.transport.Futures;
 import java.time.Instant;
 import java.util.List;
@@ -56,6 +58,22 @@ public final class Simulation {
         shardCount,
         settings,
         (name, role) -> new NodeSpec(name, role, 1, name + ":1", "http://" + name));
+  }
+
+  /** Works like {@link #createTopology}, and assigns zones to each shard's replicas in turn. */
+  public static Topology createZonedTopology(
+      List<String> sites, int shardCount, Settings settings, List<String> zones) {
+    Topology topology = createTopology(sites, shardCount, settings);
+    TopologyBuilder builder = new TopologyBuilder(topology).setVersion(topology.version());
+    for (Shard shard : topology.shards()) {
+      for (int index = 0; index < shard.replicas().size(); index++) {
+        builder.putNode(
+            topology
+                .getNode(shard.replicas().get(index))
+                .withZone(zones.get(index % zones.size())));
+      }
+    }
+    return builder.build();
   }
 
   /**

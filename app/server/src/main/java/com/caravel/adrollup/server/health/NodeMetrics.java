@@ -71,10 +71,20 @@ final class NodeMetrics implements Consumer<MetricSink> {
         "adrollup_rpc_sent_bytes_total",
         "Requests and responses sent to other nodes, without framing and TLS.",
         environment.rpc().getSentBytes());
-    environment.rpc().getCrossZoneTraffic().getSentBytes().forEach((key, byteCount) ->
-        sink.addCounter("adrollup_rpc_cross_zone_sent_bytes_total",
-        "Requests and responses sent to another zone, by that zone and the service, without framing and TLS.",
-        byteCount, "zone", key.zone(), "service", key.service()));
+    environment
+        .rpc()
+        .getCrossZoneTraffic()
+        .getSentBytes()
+        .forEach(
+            (key, byteCount) ->
+                sink.addCounter(
+                    "adrollup_rpc_cross_zone_sent_bytes_total",
+                    "Requests and responses sent to another zone, by that zone and the service, without framing and TLS.",
+                    byteCount,
+                    "zone",
+                    key.zone(),
+                    "service",
+                    key.service()));
     try {
       sink.addGauge(
           "adrollup_disk_usable_bytes",
