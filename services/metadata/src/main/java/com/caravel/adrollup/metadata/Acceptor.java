@@ -3,7 +3,9 @@ package com.caravel.adrollup.metadata;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -23,6 +25,7 @@ final class Acceptor {
   private final SegmentStore segments;
   private final BooleanSupplier hasUnimportedDocuments;
   private final Set<String> mergedPeers = new ConcurrentSkipListSet<>();
+  private final Map<String, Long> lastRequestTimesMs = new HashMap<>();
   private long incarnation;
 
   Acceptor(
@@ -60,6 +63,11 @@ final class Acceptor {
         .filter(voter -> !mergedPeers.contains(voter))
         .toList()
         .equals(List.of(environment.nodeName()));
+  }
+
+  /** Returns whether proposer has requested a vote since sinceMs, by the monotonic clock. */
+  boolean hasProposedSince(String proposer, long sinceMs) {
+    return lastRequestTimesMs.getOrDefault(proposer, Long.MIN_VALUE) >= sinceMs;
   }
 
   /** Starts to merge the states that this node needs in order to vote. Call it regularly. */
@@ -123,6 +131,7 @@ final class Acceptor {
 
   private CompletableFuture<Message<MetadataProtocol.NodeState>> castVote(
       String proposer, MetadataProtocol.VoteRequest request) {
+    lastRequestTimesMs.put(proposer, environment.clock().getMonotonicMs());
     long baseIndex = request.base().index();
     if (replica.getHead().index() > baseIndex) {
       return CompletableFuture.completedFuture(describeState(baseIndex));

@@ -59,8 +59,32 @@ final class DocumentImporter {
         && view.unimported().getSegments().isEmpty()) {
       return CompletableFuture.allOf();
     }
+    if (view.head().migrated()
+        && view.unimported().getSegments().isEmpty()
+        && !localDocuments.hasOtherName(environment.nodeName())) {
+      return importOwnDocuments(view);
+    }
     return Futures.repeatWhile(
         environment.loop(), () -> client.readCommitted().thenCompose(this::importNextChunk));
+  }
+
+  /** No other node writes them, so they need no read, and cannot conflict. */
+  private CompletableFuture<?> importOwnDocuments(MetadataReplica.View view) {
+    readGuard.run();
+    List<DocumentId> localIds =
+        localDocuments.listIds("").stream()
+            .filter(id -> id.name().equals(environment.nodeName()))
+            .toList();
+    return environment
+        .loop()
+        .offload(WorkerPool.DISK, () -> planChunk(view, localIds))
+        .thenCompose(
+            revisions ->
+                revisions.isEmpty()
+                    ? finishImport(view, localIds)
+                    : client
+                        .prepareWrite(0, List.of(), revisions)
+                        .thenCompose(client::submitChange));
   }
 
   /** Returns whether another step follows. */

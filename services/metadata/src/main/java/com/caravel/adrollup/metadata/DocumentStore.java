@@ -39,7 +39,7 @@ public final class DocumentStore {
   /** Exceeds the log's own timeouts. It ends a wait for a stalled disk or a stopped event loop. */
   private static final long TIMEOUT_MS = 180_000;
 
-  /** A query can wait for {@link #publishOwnDocument}. */
+  /** A call of the change feed can wait for {@link #publishOwnDocument}. */
   private static final long OWN_DOCUMENT_TIMEOUT_MS = 2_000;
 
   private static final long REPAIR_TIMEOUT_MS = 10_000;
@@ -137,6 +137,26 @@ public final class DocumentStore {
           kind,
           e.toString());
     }
+  }
+
+  /**
+   * Works like {@link #publishOwnDocument}, but waits only for this node's disk. The revision
+   * enters the log within about a second of a quorum.
+   */
+  public DocumentId storeOwnDocument(String kind, byte[] content) throws IOException {
+    DocumentId id = createOwnRevision(kind, content).getId();
+    localDocuments.writeContent(id, content);
+    return id;
+  }
+
+  /** Returns whether this node's copy of the log has the revision id. Does not block. */
+  public boolean isCommitted(DocumentId id) {
+    return log.getView().documents().findLocation(id) != null;
+  }
+
+  /** Returns the content of a revision that is on this node's disk outside the log, or null. */
+  public byte @Nullable [] readUncommittedContent(DocumentId id) throws IOException {
+    return localDocuments.readContent(id);
   }
 
   /** Works like {@link #publishOwnDocument}, but throws unless a majority of the nodes has it. */

@@ -3,14 +3,17 @@ package com.caravel.adrollup.metadata;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.Timer;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 
 /** Reads and changes the log through a quorum of the voters. Event loop only. */
 final class MetadataClient {
   private static final long SUBMIT_TIMEOUT_MS = 6_000;
   private static final long RETRY_DELAY_MS = 100;
+  private static final long PING_INTERVAL_MS = 500;
 
   /** A segment is copied to the proposer, and from there to the voters. */
   private static final int COPIES_PER_SUBMISSION = 2;
@@ -58,6 +61,28 @@ final class MetadataClient {
         .thenCompose(poll -> sendChange(poll, change));
   }
 
+  /** Sends change to proposer. The result fails as soon as that node stops answering pings. */
+  CompletableFuture<MetadataProtocol.Outcome> callProposer(String proposer, Change change) {
+    long timeoutMs =
+        SUBMIT_TIMEOUT_MS
+            + COPIES_PER_SUBMISSION * MetadataProtocol.computeTimeoutMs(change.listNewSegments());
+    CompletableFuture<MetadataProtocol.Outcome> call =
+        MetadataProtocol.callNode(
+            environment,
+            proposer,
+            MetadataProtocol.SUBMIT,
+            new MetadataProtocol.SubmitRequest(change),
+            timeoutMs);
+    schedulePing(proposer, call);
+    return call.exceptionally(
+        failure -> {
+          throw MetadataProtocol.createUnavailableError(
+              Futures.unwrap(failure) instanceof ServiceException error
+                  ? error.getDetail()
+                  : "node=%s did not confirm the change".formatted(proposer));
+        });
+  }
+
   /** Stores revisions on this node's disk, and returns the change that adds them. */
   CompletableFuture<Change> prepareWrite(
       long baseIndex, List<String> readSubjects, List<Revision> revisions) {
@@ -74,6 +99,24 @@ final class MetadataClient {
     long deadlineMs = environment.clock().getMonotonicMs() + retryPeriodMs;
     return Futures.invokeSafely(operation)
         .exceptionallyCompose(_ -> retryUntil(deadlineMs, operation));
+  }
+
+  private void schedulePing(String proposer, CompletableFuture<?> call) {
+    Runnable ping =
+        () -> {
+          var _ =
+              StatePoll.pollNodes(environment, replica.getHead(), List.of(proposer), _ -> true, 0)
+                  .thenAccept(
+                      poll -> {
+                        if (poll.states().isEmpty()) {
+                          call.completeExceptionally(new TimeoutException("node=" + proposer));
+                        } else {
+                          schedulePing(proposer, call);
+                        }
+                      });
+        };
+    Timer timer = environment.loop().schedule(PING_INTERVAL_MS, ping);
+    var _ = call.whenComplete((_, _) -> timer.cancel());
   }
 
   private <T> CompletableFuture<T> retryUntil(
@@ -133,26 +176,8 @@ final class MetadataClient {
             .filter(voter -> !voter.equals(failedProposer))
             .findFirst()
             .orElseThrow(() -> poll.createNoQuorumError(voters));
-    long timeoutMs =
-        SUBMIT_TIMEOUT_MS
-            + COPIES_PER_SUBMISSION * MetadataProtocol.computeTimeoutMs(change.listNewSegments());
-    return MetadataProtocol.callNode(
-            environment,
-            proposer,
-            MetadataProtocol.SUBMIT,
-            new MetadataProtocol.SubmitRequest(change),
-            timeoutMs)
-        .handle(
-            (outcome, failure) -> {
-              failedProposer = failure == null ? "" : proposer;
-              if (failure != null) {
-                throw Futures.unwrap(failure) instanceof ServiceException error
-                    ? MetadataProtocol.createUnavailableError(error.getDetail())
-                    : MetadataProtocol.createUnavailableError(
-                        "node=%s did not confirm the change".formatted(proposer));
-              }
-              return outcome;
-            })
+    return callProposer(proposer, change)
+        .whenComplete((_, failure) -> failedProposer = failure == null ? "" : proposer)
         .thenCompose(
             outcome ->
                 replica.learnHead(outcome.head(), proposer).thenApply(_ -> outcome.applied()));

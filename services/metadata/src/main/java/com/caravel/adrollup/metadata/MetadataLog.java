@@ -67,8 +67,8 @@ public final class MetadataLog {
     segments = new SegmentStore(environment);
     replica = new MetadataReplica(environment, segments);
     acceptor = new Acceptor(environment, replica, segments, this::hasUnimportedDocuments);
-    var _ = new Proposer(environment, replica, segments);
     client = new MetadataClient(environment, replica, segments);
+    var _ = new Proposer(environment, replica, segments, acceptor, client);
     cache = new CacheUpdater(environment, replica, segments, this::hasUnimportedDocuments);
     voterMonitor = new VoterMonitor(environment, replica, client);
   }

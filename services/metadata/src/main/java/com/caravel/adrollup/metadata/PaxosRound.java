@@ -90,7 +90,7 @@ final class PaxosRound {
                 MetadataProtocol.callNode(
                     environment, voter, MetadataProtocol.VOTE, request, timeoutMs),
             states ->
-                states.values().stream().anyMatch(state -> state.newerHead() != null)
+                states.values().stream().anyMatch(this::isSupersededAt)
                     || states.entrySet().stream()
                             .filter(
                                 entry ->
@@ -107,6 +107,11 @@ final class PaxosRound {
                 throw MetadataProtocol.createNoQuorumError(problemsByNode);
               }
             });
+  }
+
+  /** A superseded round ends without waiting for an unresponsive voter. */
+  private boolean isSupersededAt(MetadataProtocol.NodeState state) {
+    return state.newerHead() != null || state.vote().promisedBallot().compareTo(ballot) > 0;
   }
 
   private void countVote(

@@ -8,15 +8,21 @@ import com.caravel.adrollup.transport.QuorumCall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Commits the changes that nodes submit to this one, several in each entry. Clients select the same
- * proposer while they reach the same voters; competing ones cost only time. Event loop only.
+ * Commits the changes that nodes submit to this one, several in each entry. Clients select the
+ * first voter that answers them in time, so slow answers can make two propose. The later one then
+ * forwards its changes to the earlier one, so that they stop preempting each other. Event loop
+ * only.
  */
 final class Proposer {
   private static final int MAX_QUEUED_CHANGES = 1_000;
   private static final int MAX_ROUND_COUNT = 4;
   private static final int MAX_BACKOFF_MS = 100;
+
+  /** How long an earlier voter counts as the proposer after its last request for a vote. */
+  private static final long FORWARDING_PERIOD_MS = 2_000;
 
   private record PendingChange(
       Change change, CompletableFuture<MetadataProtocol.Outcome> outcome) {}
@@ -24,11 +30,23 @@ final class Proposer {
   private final NodeEnvironment environment;
   private final MetadataReplica replica;
   private final SegmentStore segments;
+  private final Acceptor acceptor;
+  private final MetadataClient client;
   private final List<PendingChange> queue = new ArrayList<>();
   private boolean hasRunningBatch;
   private long highestRound;
 
-  Proposer(NodeEnvironment environment, MetadataReplica replica, SegmentStore segments) {
+  /** Whether another proposer has won a round against this one since it last committed an entry. */
+  private boolean hasCompetitor;
+
+  Proposer(
+      NodeEnvironment environment,
+      MetadataReplica replica,
+      SegmentStore segments,
+      Acceptor acceptor,
+      MetadataClient client) {
+    this.acceptor = acceptor;
+    this.client = client;
     this.environment = environment;
     this.replica = replica;
     this.segments = segments;
@@ -40,7 +58,7 @@ final class Proposer {
                 submitChange(caller.nodeName(), request.body().change()).thenApply(Message::of));
   }
 
-  private CompletableFuture<MetadataProtocol.Outcome> submitChange(String client, Change change) {
+  private CompletableFuture<MetadataProtocol.Outcome> submitChange(String caller, Change change) {
     LogHead head = replica.getHead();
     // This saves the copy of a segment. The other conflicts depend on the head being current.
     if (change instanceof Change.Write
@@ -48,7 +66,7 @@ final class Proposer {
       return CompletableFuture.completedFuture(new MetadataProtocol.Outcome(false, head));
     }
     return segments
-        .fetchSegments(change.listNewSegments(), List.of(client))
+        .fetchSegments(change.listNewSegments(), List.of(caller))
         .thenCompose(
             _ -> {
               if (queue.size() >= MAX_QUEUED_CHANGES) {
@@ -92,6 +110,10 @@ final class Proposer {
     if (candidate == null) {
       completeBatch(batch, results, base);
       return CompletableFuture.allOf();
+    }
+    String earlierProposer = hasCompetitor ? findEarlierProposer(base) : null;
+    if (earlierProposer != null) {
+      return forwardBatch(batch, earlierProposer);
     } else if (remainingRoundCount == 0) {
       throw MetadataProtocol.createUnavailableError(
           "Other nodes are committing changes to the metadata log");
@@ -115,12 +137,41 @@ final class Proposer {
             })
         .thenCompose(
             isChosen -> {
+              hasCompetitor = !isChosen;
               if (!isChosen) {
                 return commitBatch(batch, remainingRoundCount - 1);
               }
               completeBatch(batch, results, candidate);
               return CompletableFuture.allOf();
             });
+  }
+
+  private @Nullable String findEarlierProposer(LogHead base) {
+    long sinceMs = environment.clock().getMonotonicMs() - FORWARDING_PERIOD_MS;
+    return base.selectVoters(environment.topology()).stream()
+        .takeWhile(voter -> !voter.equals(environment.nodeName()))
+        .filter(voter -> acceptor.hasProposedSince(voter, sinceMs))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The next batch does not wait, because proposer combines all forwarded changes. */
+  private CompletableFuture<Void> forwardBatch(List<PendingChange> batch, String proposer) {
+    for (PendingChange pending : batch) {
+      var _ =
+          client
+              .callProposer(proposer, pending.change())
+              .whenComplete(
+                  (outcome, failure) -> {
+                    if (failure == null) {
+                      pending.outcome().complete(outcome);
+                    } else {
+                      hasCompetitor = false;
+                      pending.outcome().completeExceptionally(failure);
+                    }
+                  });
+    }
+    return CompletableFuture.allOf();
   }
 
   /** Sends decision to all nodes. It waits for the voters, whose copies serve cached reads. */

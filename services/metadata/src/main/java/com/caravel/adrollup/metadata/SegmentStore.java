@@ -35,6 +35,9 @@ final class SegmentStore {
   /** How long an unreferenced segment stays for a request or a peer that still uses it. */
   private static final long RETENTION_MS = 30_000;
 
+  /** The copy of such a segment does not queue behind replays and repairs. */
+  private static final long MAX_SMALL_SEGMENT_BYTES = 64 << 10;
+
   private final NodeEnvironment environment;
   private final SegmentFiles files;
   private final Map<SegmentId, Segment> segmentsById = new LinkedHashMap<>();
@@ -227,14 +230,15 @@ final class SegmentStore {
     if (offset >= id.sizeBytes()) {
       return offloadTask(() -> files.finishSegment(id));
     }
+    boolean isSmall = id.sizeBytes() <= MAX_SMALL_SEGMENT_BYTES;
     return environment
         .rpc()
         .call(
             peer,
-            Lane.BACKLOG,
+            isSmall ? Lane.CONTROL : Lane.BACKLOG,
             MetadataProtocol.READ_BLOCK,
             Message.of(new MetadataProtocol.BlockRequest(id, offset)),
-            MetadataProtocol.BLOCK_TIMEOUT_MS)
+            isSmall ? MetadataProtocol.REQUEST_TIMEOUT_MS : MetadataProtocol.BLOCK_TIMEOUT_MS)
         .thenCompose(
             response -> {
               ByteBuffer block = response.payload();

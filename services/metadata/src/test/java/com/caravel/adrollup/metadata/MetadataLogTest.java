@@ -8,8 +8,11 @@ import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.simulation.SimulatedNetwork;
 import com.caravel.adrollup.transport.DiskReserve;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +44,68 @@ class MetadataLogTest {
     writeDocument("central-4", "a");
 
     assertThat(cluster.simulation.getTimeMs() - startMs).isLessThan(500);
+  }
+
+  @Test
+  void doesNotWaitForTheTimeoutOfAProposerThatIsCutOffDuringAChange() {
+    startCluster(2);
+    VOTERS
+        .subList(1, 3)
+        .forEach(name -> cluster.simulation.getNetwork().setLatencyMs("central-1", name, 40));
+    long startMs = cluster.simulation.getTimeMs();
+    var write =
+        cluster
+            .getLog("central-5")
+            .writeRevisions(0, List.of(), List.of(LogCluster.createRevision(KIND, "a", 0, "a")));
+    cluster.simulation.runFor(100);
+
+    cluster.simulation.getMachine("central-1").setPaused(true);
+
+    assertThat(cluster.simulation.await(write)).isTrue();
+    assertThat(cluster.simulation.getTimeMs() - startMs).isLessThan(3_500);
+  }
+
+  /** The first voter answers central-4 too late to be its proposer, as under overload. */
+  @Test
+  void competingProposersFailNoChange() {
+    startCluster(2);
+    SimulatedNetwork network = cluster.simulation.getNetwork();
+    VOTERS.forEach(
+        source ->
+            VOTERS.stream()
+                .filter(target -> !target.equals(source))
+                .forEach(target -> network.addLatencyMs(source, target, 120)));
+    network.setLatencyMs("central-1", "central-4", 200);
+    long endMs = cluster.simulation.getTimeMs() + 60_000;
+    Map<String, Integer> countsByOutcome = new TreeMap<>();
+
+    for (String nodeName : List.of("central-4", "central-5", "central-6")) {
+      offerRevisionsUntil(endMs, nodeName, countsByOutcome);
+    }
+    cluster.simulation.runFor(70_000);
+
+    assertThat(countsByOutcome).containsOnlyKeys("central-4", "central-5", "central-6");
+    assertThat(countsByOutcome.values()).allMatch(count -> count >= 10);
+  }
+
+  @Test
+  void ownDocumentsOfAllNodesEnterTheLogOnceThereIsAQuorum() throws IOException {
+    startCluster(2);
+    VOTERS.subList(0, 2).forEach(name -> cluster.simulation.getMachine(name).setPaused(true));
+    for (String nodeName : cluster.listNodes().subList(2, 6)) {
+      var _ =
+          new DocumentStore(cluster.getEnvironment(nodeName), cluster.getLog(nodeName))
+              .storeOwnDocument(DocumentId.READ_KIND, nodeName.getBytes(StandardCharsets.UTF_8));
+    }
+    cluster.simulation.runFor(10_000);
+
+    VOTERS.forEach(name -> cluster.simulation.getMachine(name).setPaused(false));
+    cluster.simulation.runFor(5_000);
+
+    assertThat(cluster.readContents("central-1", DocumentId.READ_KIND))
+        .isEqualTo(cluster.listNodes().subList(2, 6));
+    assertThat(cluster.listNodes())
+        .allMatch(name -> cluster.getLog(name).getLocalDocuments().isEmpty());
   }
 
   @Test
@@ -257,6 +322,22 @@ class MetadataLogTest {
 
   private void writeDocument(String nodeName, String name) {
     cluster.writeRevisions(nodeName, LogCluster.createRevision(KIND, name, 0, name));
+  }
+
+  /** Counts the successes by nodeName, and the failures by their message. */
+  private void offerRevisionsUntil(long endMs, String nodeName, Map<String, Integer> counts) {
+    long nowMs = cluster.simulation.getTimeMs();
+    if (nowMs < endMs) {
+      var _ =
+          cluster
+              .getLog(nodeName)
+              .offerRevision(LogCluster.createRevision(KIND, nodeName, nowMs, "a"))
+              .whenComplete(
+                  (_, failure) -> {
+                    counts.merge(failure == null ? nodeName : failure.toString(), 1, Integer::sum);
+                    offerRevisionsUntil(endMs, nodeName, counts);
+                  });
+    }
   }
 
   private void killNode(String nodeName) {

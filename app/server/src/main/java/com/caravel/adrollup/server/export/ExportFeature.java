@@ -2,6 +2,8 @@ package com.caravel.adrollup.server.export;
 
 import com.caravel.adrollup.export.ExportSettings;
 import com.caravel.adrollup.export.changes.ChangeFeed;
+import com.caravel.adrollup.export.changes.ReadCopier;
+import com.caravel.adrollup.export.changes.ReadData;
 import com.caravel.adrollup.export.changes.ReadTracker;
 import com.caravel.adrollup.export.raw.RawEventService;
 import com.caravel.adrollup.export.report.AsyncReportService;
@@ -18,9 +20,11 @@ import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.server.query.ReportRequests;
 import com.caravel.adrollup.server.query.ResponseMemory;
-import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Raw event drill-down and asynchronous reports on central nodes. */
 public final class ExportFeature implements Feature {
@@ -57,12 +61,13 @@ public final class ExportFeature implements Feature {
                       expiries.recordExpiry(store, floorMs);
                       return true;
                     }));
-    ReadRecords reads = new ReadRecords(node.getComponent(DocumentStore.class));
-    ReadTracker readTracker = createReadTracker(node.getEnvironment().loop(), reads);
+    ReadRecords reads =
+        new ReadRecords(node.getComponent(DocumentStore.class), node.getEnvironment().nodeName());
+    ReadTracker readTracker = createReadTracker(node.getEnvironment(), reads);
     queries.setReadListener(readTracker);
     ChangeRoute changes =
         new ChangeRoute(
-            new ChangeFeed(node.getEnvironment(), queries),
+            new ChangeFeed(node.getEnvironment(), queries, reads),
             new RepairRecords(node.getEnvironment(), node.getComponent(DocumentStore.class)),
             new AdvertiserRecords(node.getComponent(DocumentStore.class)),
             expiries,
@@ -86,17 +91,23 @@ public final class ExportFeature implements Feature {
                     reports.getStoredBytes()));
   }
 
-  private static ReadTracker createReadTracker(EventLoop loop, ReadRecords reads) {
-    return new ReadTracker(
-        loop,
+  private static ReadTracker createReadTracker(NodeEnvironment environment, ReadRecords reads) {
+    Function<ReadData, CompletableFuture<?>> localWriter =
         data ->
             SnapshotOperation.runTask(
-                loop,
-                task -> Thread.ofVirtual().name("read-recorder").start(task),
+                environment.loop(),
+                task -> environment.threads().startThread("read-recorder", task),
                 () -> {
                   reads.addData(data);
                   return true;
-                }));
+                });
+    ReadCopier copier = new ReadCopier(environment, reads, localWriter);
+    return new ReadTracker(
+        environment.loop(),
+        data ->
+            localWriter
+                .apply(data)
+                .thenComposeAsync(_ -> copier.copyData().thenApply(_ -> true), environment.loop()));
   }
 
   private static AsyncReportService createReportService(

@@ -61,11 +61,11 @@ public final class ChangeFeed {
   private final ProcessProbe processProbe;
   private final DivergenceProbe divergenceProbe;
 
-  public ChangeFeed(NodeEnvironment environment, QueryService queries) {
+  public ChangeFeed(NodeEnvironment environment, QueryService queries, ReadExchange reads) {
     this.environment = environment;
     this.queries = queries;
     operations = new ChangeOperations(environment, queries);
-    processProbe = new ProcessProbe(environment);
+    processProbe = new ProcessProbe(environment, reads);
     divergenceProbe = new DivergenceProbe(environment, queries);
   }
 

@@ -9,24 +9,33 @@ import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.concurrent.CompletableFuture;
 
-/** Detects that central processes have started or ended, by a random id of each. Thread-safe. */
+/**
+ * Detects that central processes have started or ended, by a random id of each. Each id comes with
+ * that process's uncommitted {@link ReadData}, so no checksum includes a process whose record the
+ * listing lacks. Thread-safe.
+ */
 final class ProcessProbe {
   private static final long TIMEOUT_MS = 1_000;
 
-  record Response(int processId) {}
+  record Response(int processId, ReadData uncommittedData) {}
 
   private static final Endpoint<Empty, Response> GET_PROCESS_ID =
       new Endpoint<>("changes.process_id", Empty.class, Response.class, Access.CENTRAL);
 
   private final NodeEnvironment environment;
+  private final ReadExchange exchange;
 
-  ProcessProbe(NodeEnvironment environment) {
+  ProcessProbe(NodeEnvironment environment, ReadExchange exchange) {
     this.environment = environment;
-    Response response = new Response(environment.random().nextInt());
+    this.exchange = exchange;
+    int processId = environment.random().nextInt();
     environment
         .rpc()
         .register(
-            GET_PROCESS_ID, (_, _) -> CompletableFuture.completedFuture(Message.of(response)));
+            GET_PROCESS_ID,
+            (_, _) ->
+                CompletableFuture.completedFuture(
+                    Message.of(new Response(processId, exchange.getUncommittedData()))));
   }
 
   /** Returns the wrapping sum of the ids of the active replicas that answer. */
@@ -43,6 +52,13 @@ final class ProcessProbe {
     return environment
         .rpc()
         .call(nodeName, Lane.CONTROL, GET_PROCESS_ID, Empty.MESSAGE, TIMEOUT_MS)
-        .handle((response, failure) -> failure == null ? response.body().processId() : 0);
+        .handle(
+            (response, failure) -> {
+              if (failure != null) {
+                return 0;
+              }
+              exchange.addPeerData(response.body().uncommittedData());
+              return response.body().processId();
+            });
   }
 }

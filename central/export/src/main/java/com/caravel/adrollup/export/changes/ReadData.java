@@ -1,6 +1,7 @@
 package com.caravel.adrollup.export.changes;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -24,6 +25,22 @@ public record ReadData(
         ChangeOperations.uniteSets(dayStartsMs, other.dayStartsMs),
         ChangeOperations.uniteSets(advertisers, other.advertisers),
         cutoffsMsByDay);
+  }
+
+  /** Returns what this data adds to other. */
+  public ReadData difference(ReadData other) {
+    Set<Long> addedDays = new HashSet<>(dayStartsMs);
+    addedDays.removeAll(other.dayStartsMs);
+    Set<Long> addedAdvertisers = new HashSet<>(advertisers);
+    addedAdvertisers.removeAll(other.advertisers);
+    Map<Long, Long> raisedCutoffsMs = new HashMap<>(listingCutoffsMsByDay);
+    raisedCutoffsMs
+        .entrySet()
+        .removeIf(
+            entry ->
+                entry.getValue()
+                    <= other.listingCutoffsMsByDay.getOrDefault(entry.getKey(), Long.MIN_VALUE));
+    return new ReadData(addedDays, addedAdvertisers, raisedCutoffsMs);
   }
 
   public boolean hasSameDaysAndAdvertisers(ReadData other) {

@@ -477,7 +477,7 @@ class ChangeFeedTest {
           readData = readData.union(data);
           return CompletableFuture.completedFuture(true);
         });
-    return new ChangeFeed(node.environment(), node.queries());
+    return new ChangeFeed(node.environment(), node.queries(), ReadExchange.NONE);
   }
 
   private static CompletableFuture<?> createFailedWrite() {

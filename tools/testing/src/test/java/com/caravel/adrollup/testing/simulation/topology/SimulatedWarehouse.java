@@ -7,6 +7,7 @@ import com.caravel.adrollup.export.changes.ChangePage;
 import com.caravel.adrollup.export.changes.ChangeRequest;
 import com.caravel.adrollup.export.changes.ExpiredData;
 import com.caravel.adrollup.export.changes.ReadData;
+import com.caravel.adrollup.export.changes.ReadExchange;
 import com.caravel.adrollup.model.coverage.LogPosition;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
@@ -81,7 +82,9 @@ final class SimulatedWarehouse {
             node.getCentral(),
             process ->
                 new ChangeFeed(
-                    Objects.requireNonNull(node.getEnvironment()), process.getQueryService()));
+                    Objects.requireNonNull(node.getEnvironment()),
+                    process.getQueryService(),
+                    ReadExchange.NONE));
   }
 
   private void scheduleUpdate() {
