@@ -1,5 +1,7 @@
 package com.caravel.adrollup.store;
 
+import java.util.stream.Stream;
+import java.util.List;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Measure;
 import java.util.Set;
@@ -64,9 +66,12 @@ public record ScanRequest(
         advertiser, newFromMs, newToMs, dimensions, bucketEnd, detail, condition, nonZeroMeasures);
   }
 
-  /** Returns whether the request groups by or tests a declared dimension. */
+  /** Returns the declared dimensions that the request groups by or tests. */
+  public List<Dimension> listDeclaredDimensions() {
+    return Stream.concat(dimensions.stream(), condition.getDimensions().stream()).filter(Dimension::isDeclared).distinct().toList();
+  }
+
   public boolean readsDeclaredDimensions() {
-    return dimensions.stream().anyMatch(Dimension::isDeclared)
-        || condition.getDimensions().stream().anyMatch(Dimension::isDeclared);
+    return !listDeclaredDimensions().isEmpty();
   }
 }

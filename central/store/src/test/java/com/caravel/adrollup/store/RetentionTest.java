@@ -1,5 +1,15 @@
 package com.caravel.adrollup.store;
 
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.topology.TopologyBuilder;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.model.schema.SchemaRules;
+import com.caravel.adrollup.model.schema.Schema;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import com.caravel.adrollup.model.event.DimensionGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -232,7 +242,7 @@ class RetentionTest {
   /** The expiry sums raw rows, and the purge sums its long-term rollups again. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void keepsDeclaredTypesAndAmountsInLongTermRollups(long seed) {
+  void keepsDeclaredFieldsInLongTermRollups(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     RandomEvents generator = new RandomEvents(random);
     StoreFixture fixture = new StoreFixture(seed, StoreFixture.createSmallSettings(random));
@@ -247,10 +257,70 @@ class RetentionTest {
           fixture.getStore().applyRetention(new Retention(RAW_FLOOR_MS, ROLLUP_FLOOR_MS, purged)));
       fixture.await(fixture.getStore().compact());
     }
+    fixture.getSimulation().runFor(120_000);
     fixture.restartAfterPowerCut();
 
-    assertRetained(
-        fixture, events.stream().filter(event -> event.advertiser() != PURGED_ADVERTISER).toList());
+    List<Event> unpurged = events.stream().filter(event -> event.advertiser() != PURGED_ADVERTISER).toList();
+    assertRetained(fixture, unpurged);
+    Dimension unused = Dimension.ofDeclared("unused", DimensionGroup.ofIndex(6), false);
+    try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+      for (Dimension dimension : Stream.concat(RandomEvents.DECLARED_DIMENSIONS.stream(), Stream.of(unused)).toList()) {
+        ScanRequest request = createRequest(ROLLUP_FLOOR_MS, Dimension.CAMPAIGN, dimension);
+        assertThat(StoreModel.aggregateScans(snapshot, request)).isEqualTo(new StoreModel(unpurged).aggregateEvents(request));
+        for (ScanRequest refused :
+            List.of(
+                createRequest(ROLLUP_FLOOR_MS + 900_000, dimension),
+                createRequest(ROLLUP_FLOOR_MS, Dimension.DEVICE, dimension),
+                createRequest(ROLLUP_FLOOR_MS, Dimension.ofDeclared("other", DimensionGroup.ofIndex(7), false), dimension))) {
+          assertThatThrownBy(() -> snapshot.planScans(refused)).hasMessageContaining("expired");
+        }
+      }
+    }
+  }
+
+  @Test
+  void dimensionWithoutRollupsExpiresWithItsValues() {
+    Schema schema =
+        SchemaRules.createSchema(
+            """
+            {"dimensions": {"deal": {"type": "string"}, "url": {"type": "string", "rollup": false}}}""", 0);
+    Dimension deal = schema.listRollupDimensions().getFirst();
+    Dimension url = schema.listDimensions().getLast();
+    List<Long> digests = new ArrayList<>();
+    for (int dealCount : new int[] {3, 3, 4}) {
+      StoreFixture fixture = new StoreFixture(digests.size(), Settings.DEFAULTS);
+      NodeEnvironment node = fixture.getEnvironment();
+      fixture.await(node.topologyStore().install(new TopologyBuilder(node.topology()).setSchema(schema).build()));
+      SplittableRandom random = new SplittableRandom(digests.size());
+      List<Event> events =
+          IntStream.range(0, 2_000)
+              .mapToObj(
+                  index ->
+                      Event.builder("e" + index, ROLLUP_FLOOR_MS + index, EventType.IMPRESSION, 1)
+                          .setDeclaredValue(deal, index < 1_000 ? "" : "d" + index % dealCount)
+                          .setDeclaredValue(url, random.longs(10).mapToObj(Long::toHexString).collect(Collectors.joining()))
+                          .build())
+              .toList();
+      fixture.foldEvents(0, events.subList(0, 1_000));
+      fixture.await(fixture.getStore().compact());
+      fixture.foldEvents(1, events.subList(1_000, 2_000));
+      // The dictionary's generation ends at midnight.
+      fixture.getSimulation().runFor(DAY_MS);
+      fixture.await(fixture.getStore().applyRetention(new Retention(RAW_FLOOR_MS, ROLLUP_FLOOR_MS, Set.of())));
+      fixture.await(fixture.getStore().compact());
+      fixture.getSimulation().runFor(120_000);
+
+      try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+        ScanRequest request = createRequest(ROLLUP_FLOOR_MS, deal);
+        assertThat(StoreModel.aggregateScans(snapshot, request)).isEqualTo(new StoreModel(events).aggregateEvents(request));
+        assertThatThrownBy(() -> snapshot.planScans(createRequest(ROLLUP_FLOOR_MS, url))).hasMessageContaining("expired");
+      }
+      Map<String, Integer> sizes = fixture.getMachine().getDisk().getFileSizes();
+      assertThat(fixture.listPaths(".values").stream().mapToLong(sizes::get).sum()).isBetween(1L, 20L * events.size());
+      ExpiredDays days = fixture.getStore().getExpiredDays();
+      digests.add(days.computeDigest(days.listDays(new TimeRange(ROLLUP_FLOOR_MS, RAW_FLOOR_MS)).getFirst(), Set.of()));
+    }
+    assertThat(digests.getFirst()).isEqualTo(digests.get(1)).isNotEqualTo(digests.get(2));
   }
 
   private static void assertRetained(StoreFixture fixture, List<Event> events) {

@@ -243,9 +243,9 @@ class DeclaredFieldRoutesTest {
   }
 
   @Test
-  void expiredDayKeepsDeclaredSumsAndRefusesDeclaredDimensions() throws Exception {
+  void expiredDayKeepsDeclaredSumsByOneDeclaredDimension() throws Exception {
     String sums =
-        "'group_by': ['campaign'],  'metrics': ['events', 'viewables', 'fee_micros', 'view_time_ms']";
+        "'group_by': ['campaign', 'deal_id'], 'metrics': ['events', 'viewables', 'fee_micros', 'view_time_ms']";
     JsonNode rows = cluster.postRequest("/v1/query", sums).get("rows");
     cluster.runCommand(0, "statement create" + DATES);
     cluster.runCommand(0, "retention expire --raw-before 2026-01-21 --yes");

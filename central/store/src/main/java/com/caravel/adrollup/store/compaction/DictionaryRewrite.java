@@ -110,6 +110,12 @@ public final class DictionaryRewrite {
                     (DimensionMask.createMask(group.getDimensions()) & rollup.dimensionMask()) != 0)
             .forEach(group -> markScan(rollup.rows(), group));
       }
+      for (DimensionGroup group : file.listKeptGroups()) {
+        for (Rollup rollup : file.findDeclaredRollups(group, buffers, sectionId, Sections.getAdvertiser(source, sectionId), 0)) {
+          markScan(rollup.rows(), DimensionGroup.AD);
+          markScan(rollup.rows(), group);
+        }
+      }
     }
     return true;
   }
@@ -119,7 +125,7 @@ public final class DictionaryRewrite {
     for (int start = 0; start < scan.getRowCount(); start += codes.length) {
       int count = Math.min(codes.length, scan.getRowCount() - start);
       scan.readTupleCodes(buffers, group, start, count, codes);
-      Arrays.stream(codes, 0, count).forEach(usedCodes.get(group.getIndex())::set);
+      Arrays.stream(codes, 0, count).forEach(usedCodes.get(Dictionary.getPartIndex(group))::set);
     }
   }
 

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.store.compaction;
 
+import java.util.stream.Stream;
+import com.caravel.adrollup.store.rollup.LongTermRollup;
+import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ReadBuffers;
@@ -248,10 +251,14 @@ public record JobRunner(
   }
 
   private RollupWriter startRollups(List<Partition> inputs) throws IOException {
+    List<DimensionGroup> dropped = inputs.stream().flatMap(input -> input.listDroppedGroups().stream()).toList();
+    List<DimensionGroup> rawOnly = LongTermRollup.listRawOnlyGroups(directory.environment().topology().schema());
     return new RollupWriter(
         directory,
         inputs.getFirst().getDictionary(),
         inputs.stream().flatMap(input -> input.getMeasures().stream()).toList(),
+Stream.concat(dropped.stream(), inputs.stream().flatMap(input -> input.getDeclaredGroups().stream())).toList(),
+Stream.concat(dropped.stream(), rawOnly.stream()).toList(),
         Partition.findMinTimeMs(inputs),
         Partition.findMaxTimeMs(inputs),
         rollupMemoryBytes);
@@ -267,7 +274,7 @@ public record JobRunner(
         segment.addScan(buffers, sectionId, advertiser, Long.MIN_VALUE, Long.MAX_VALUE, rawScans);
       }
       inputs.add(
-          new RollupInput(rawScans, partition.findRollups(buffers, sectionId, advertiser, 0)));
+          new RollupInput(rawScans, partition.findRollups(buffers, sectionId, advertiser, 0), group -> partition.findDeclaredRollups(group, buffers, sectionId, advertiser)));
     }
     return inputs;
   }

@@ -175,6 +175,13 @@ public final class Dictionary implements StoreDictionary {
     return getPart(getPartIndex(group));
   }
 
+  /** Returns whether a declared group has a value besides its default and a placeholder. */
+  public boolean hasDeclaredValues(DimensionGroup group) {
+    Column column = getGroup(group).getColumn(0);
+    return column.getValueCount() > 2
+        || (column.getValueCount() == 2 && column.findValueCode(DictionaryCopier.createPlaceholder()) < 0);
+  }
+
   /** Returns the part of group, for adding tuples. */
   public GroupDictionary requireGroup(DimensionGroup group) {
     return requirePart(getPartIndex(group));

@@ -49,7 +49,9 @@ public record DictionaryCopier(StoreDirectory directory, ParallelTasks tasks) {
     return DictionaryFile.ofImmutable(new Dictionary(copy));
   }
 
-  /** Returns a copy of source that also keeps its value codes. */
+  static byte[] createPlaceholder() { return new byte[] {PLACEHOLDER_BYTE}; }
+
+/** Returns a copy of source that also keeps its value codes. */
   MappedDictionary copyDictionary(Dictionary source) throws IOException {
     return writeFile(source, (file, arena, index) -> copyAllTuples(file, arena, source, index));
   }
@@ -115,7 +117,7 @@ public record DictionaryCopier(StoreDirectory directory, ParallelTasks tasks) {
     GroupDictionary group = source.getPart(partIndex);
     TupleLayout layout = TupleLayout.ofPart(partIndex);
     byte[][] placeholderValues = new byte[layout.columnCount()][];
-    Arrays.fill(placeholderValues, new byte[] {PLACEHOLDER_BYTE});
+    Arrays.fill(placeholderValues, createPlaceholder());
     GroupDictionary placeholder = new AppendableGroup(partIndex, NativeMemory.createCollected());
     BitSet placeholderCodes = new BitSet();
     placeholderCodes.set(placeholder.internTuple(layout.encodeTuple(placeholderValues)));

@@ -1,5 +1,9 @@
 package com.caravel.adrollup.store.lifecycle;
 
+import java.util.HashSet;
+import java.util.Set;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.compaction.DictionaryRewrite;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
@@ -17,7 +21,7 @@ import java.util.function.UnaryOperator;
 
 /**
  * Applies a {@link DictionaryRewrite} to each generation that has a purged advertiser, once
- * compaction has removed that advertiser's rows. For the event loop only.
+ * compaction has removed that advertiser's rows, or values that expired with their raw rows. For the event loop only.
  */
 final class DictionaryPurger {
   /** Runs a task while no compaction or import does. */
@@ -35,15 +39,32 @@ final class DictionaryPurger {
 
   /** Rewrites one generation if that is due, and completes with whether it did. */
   CompletableFuture<Boolean> runStep() {
-    Retention retention = state.getView().getDurableRetention();
+    Retention retention = state.getView().getDurableRetention();Set<Dictionary> withDroppedValues = findDictionariesWithDroppedValues();
     for (DictionaryFile file : getContents().dictionaries()) {
-      if (retention.hasPurgedAdvertiser(file.dictionary()) && isReady(file, retention)) {
+      if ((retention.hasPurgedAdvertiser(file.dictionary()) || withDroppedValues.contains(file.dictionary())) && isReady(file, retention)) {
         DictionaryRewrite rewrite = new DictionaryRewrite(file.dictionary(), retention);
         return markFiles(rewrite, file)
             .thenCompose(_ -> exclusiveRunner.runTask(() -> replaceFile(file, rewrite)));
       }
     }
     return CompletableFuture.completedFuture(false);
+  }
+
+  /** Finds the dictionaries with values of a declared dimension that expired with all raw rows. */
+  private Set<Dictionary> findDictionariesWithDroppedValues() {
+    Set<Dictionary> found = new HashSet<>();
+    for (Partition partition : getContents().partitions()) {
+      for (DimensionGroup group : partition.listDroppedGroups()) {
+        Dictionary dictionary = partition.getDictionary();
+        if (dictionary.isImmutable()
+            && dictionary.hasDeclaredValues(group)
+            && getContents().partitions().stream()
+                .noneMatch(other -> other.getDictionary() == dictionary && other.getDeclaredGroups().contains(group))) {
+          found.add(dictionary);
+        }
+      }
+    }
+    return found;
   }
 
   private boolean isReady(DictionaryFile file, Retention retention) {

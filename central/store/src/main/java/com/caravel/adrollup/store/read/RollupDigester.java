@@ -1,5 +1,8 @@
 package com.caravel.adrollup.store.read;
 
+import java.util.function.IntToLongFunction;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Measure;
@@ -33,14 +36,17 @@ public final class RollupDigester {
   private final long[] keyHashes = new long[Scan.MAX_BATCH_ROW_COUNT];
   private final long[] values = new long[Scan.MAX_BATCH_ROW_COUNT];
 
-  private RollupDigester() {}
+  private final List<DimensionGroup> rawOnlyGroups;
+
+private RollupDigester(Schema schema) { rawOnlyGroups = LongTermRollup.listRawOnlyGroups(schema); }
 
   /**
-   * Returns the digest of the partitions of one day, or null once isCurrent returns false. Blocks.
+   * Returns the digest of the partitions of one day, or null once isCurrent returns false. Raw
+   * rows count with the declared dimensions that schema keeps. Blocks.
    */
   public static @Nullable Long computeDigest(
-      List<Partition> partitions, Set<Long> excludedAdvertisers, BooleanSupplier isCurrent) {
-    RollupDigester digester = new RollupDigester();
+      List<Partition> partitions, Schema schema, Set<Long> excludedAdvertisers, BooleanSupplier isCurrent) {
+    RollupDigester digester = new RollupDigester(schema);
     long digest = 0;
     for (Partition partition : partitions) {
       for (int code : Partition.listAdvertiserCodes(List.of(partition), digester.buffers)) {
@@ -63,15 +69,22 @@ public final class RollupDigester {
     Set<Measure> measures = partition.getMeasures();
     long sum = 0;
     for (LongTermRollup grouping : LongTermRollup.ALL) {
-      for (Scan scan : listScans(partition, sectionId, advertiser, grouping)) {
-        sum += sumScan(scan, grouping, measures);
+      for (Scan scan : listScans(partition, sectionId, advertiser, grouping, null)) {
+        sum += sumScan(scan, grouping, null, measures);
+      }
+    }
+    for (DimensionGroup group : partition.getDeclaredGroups()) {
+      if (partition.hasExpired() || !rawOnlyGroups.contains(group)) {
+        for (Scan scan : listScans(partition, sectionId, advertiser, LongTermRollup.DECLARED, group)) {
+          sum += sumScan(scan, LongTermRollup.DECLARED, group, measures);
+        }
       }
     }
     return sum;
   }
 
   private List<Scan> listScans(
-      Partition partition, int sectionId, long advertiser, LongTermRollup grouping) {
+      Partition partition, int sectionId, long advertiser, LongTermRollup grouping, @Nullable DimensionGroup declared) {
     List<Scan> scans = new ArrayList<>();
     long startMs = partition.getDayStartMs();
     for (Segment segment : partition.segments()) {
@@ -82,7 +95,7 @@ public final class RollupDigester {
       int mask = grouping.dimensionMask();
       Rollup rollup =
           Rollup.findSmallest(
-              partition.findRollups(buffers, sectionId, advertiser, mask),
+              declared == null ? partition.findRollups(buffers, sectionId, advertiser, mask) : partition.findDeclaredRollups(declared, buffers, sectionId, advertiser),
               mask,
               Grain.QUARTER_HOUR,
               grouping.grain());
@@ -93,11 +106,12 @@ public final class RollupDigester {
     return scans;
   }
 
-  private long sumScan(Scan scan, LongTermRollup grouping, Set<Measure> measures) {
+  private long sumScan(Scan scan, LongTermRollup grouping, @Nullable DimensionGroup declared, Set<Measure> measures) {
     long sum = 0;
     for (int startRow = 0, rowCount; startRow < scan.getRowCount(); startRow += rowCount) {
       rowCount = Math.min(scan.countBatchRows(buffers, startRow), scan.getRowCount() - startRow);
       hashKeys(scan, grouping, startRow, rowCount);
+if (declared != null) { hashDeclaredValues(scan, declared, startRow, rowCount); }
       for (Measure measure : measures) {
         long measureHash =
             measure.isDeclared()
@@ -109,7 +123,8 @@ public final class RollupDigester {
                     .hashCode();
         scan.readMeasure(buffers, measure, startRow, rowCount, values);
         for (int row = 0; row < rowCount; row++) {
-          sum += (RowBuffer.mixHash(keyHashes[row], measureHash) | 1) * values[row];
+          // A default adds nothing, because a partition without other values lacks the dimension.
+          if (declared == null || codes[row] != 0) { sum += (RowBuffer.mixHash(keyHashes[row], measureHash) | 1) * values[row]; }
         }
       }
     }
@@ -133,6 +148,15 @@ public final class RollupDigester {
                   keyHashes[row], hashValue(scan.getDictionary(), dimension, codes[row]));
         }
       }
+    }
+  }
+
+  /** Leaves the tuple codes of group in {@link #codes}. */
+  private void hashDeclaredValues(Scan scan, DimensionGroup group, int startRow, int rowCount) {
+    scan.readTupleCodes(buffers, group, startRow, rowCount, codes);
+    IntToLongFunction hashes = ((Dictionary) scan.getDictionary()).getGroup(group).getTupleHashes();
+    for (int row = 0; row < rowCount; row++) {
+      keyHashes[row] = RowBuffer.mixHash(RowBuffer.mixHash(keyHashes[row], group.getIndex()), hashes.applyAsLong(codes[row]));
     }
   }
 

@@ -88,7 +88,7 @@ final class CellAggregator {
     for (int start = startRow; start < endRow && groupCount <= maxGroupCount; start += BATCH_ROWS) {
       int count = Math.min(BATCH_ROWS, endRow - start);
       for (DimensionGroup group : key.getGroups()) {
-        scan.readTupleCodes(buffers, group, start, count, batchCodes[group.getIndex()]);
+        scan.readTupleCodes(buffers, group, start, count, batchCodes[GroupingKey.getCodeIndex(group)]);
       }
       key.computeKeys(batchCodes, count, batchInts, batchLongs);
       assignGroups(count);
@@ -111,7 +111,7 @@ final class CellAggregator {
    * Appends one row per group to table. Rows get adTupleCode unless the key has an AD dimension.
    */
   void writeGroups(long cellStartMs, int adTupleCode, TableWriter table) throws IOException {
-    List<DimensionGroup> keyGroups = Objects.requireNonNull(groupingKey).getGroups();
+    List<DimensionGroup> keyGroups = Objects.requireNonNull(groupingKey).getGroups();DimensionGroup declared = groupingKey.getDeclaredGroup();
     for (int firstGroup = 0; firstGroup < groupCount; ) {
       int start = table.getPendingRowCount();
       int count = Math.min(groupCount - firstGroup, table.getFreeRowCount());
@@ -123,15 +123,14 @@ final class CellAggregator {
           Arrays.fill(column, start, start + count, group == DimensionGroup.AD ? adTupleCode : 0);
           continue;
         }
-        for (int index = 0; index < count; index++) {
-          column[start + index] =
-              (int)
-                  (groups[(firstGroup + index) * groupWordCount + FIRST_CODE_WORD + groupIndex / 2]
-                      >>> (groupIndex % 2 * Integer.SIZE));
-        }
+        copyCodes(group, firstGroup, count, column, start);
+      }
+      if (declared != null) {
+        copyCodes(declared, firstGroup, count, table.getColumn(Columns.ROLLUP_COLUMN_COUNT), start);
       }
       for (int measure = 0; measure < measures.size(); measure++) {
-        long[] column = table.getColumn(Columns.COST + measure);
+        int shift = declared != null && measure >= BUILT_IN_MEASURES.size() ? 1 : 0;
+long[] column = table.getColumn(Columns.COST + measure + shift);
         for (int index = 0; index < count; index++) {
           column[start + index] =
               groups[(firstGroup + index) * groupWordCount + FIRST_SUM_WORD + measure];
@@ -139,6 +138,14 @@ final class CellAggregator {
       }
       table.commitRows(count);
       firstGroup += count;
+    }
+  }
+
+  private void copyCodes(DimensionGroup group, int firstGroup, int count, long[] column, int start) {
+    int codeIndex = GroupingKey.getCodeIndex(group);
+    for (int index = 0; index < count; index++) {
+      column[start + index] =
+          (int) (groups[(firstGroup + index) * groupWordCount + FIRST_CODE_WORD + codeIndex / 2] >>> (codeIndex % 2 * Integer.SIZE));
     }
   }
 

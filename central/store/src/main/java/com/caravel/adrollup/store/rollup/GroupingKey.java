@@ -18,9 +18,10 @@ final class GroupingKey {
   private final List<Digit> digits = new ArrayList<>();
   private final List<DimensionGroup> groups;
   private final int dimensionMask;
+ private final @Nullable DimensionGroup declaredGroup;
 
   /** Throws ArithmeticException if the keys do not fit in 63 bits. */
-  GroupingKey(Dictionary dictionary, int dimensionMask) {
+  GroupingKey(Dictionary dictionary, int dimensionMask, @Nullable DimensionGroup declaredGroup) { this.declaredGroup = declaredGroup;
     this.dictionary = dictionary;
     this.dimensionMask = dimensionMask;
     for (DimensionGroup group : DimensionGroup.ALL) {
@@ -33,8 +34,18 @@ final class GroupingKey {
         }
       }
     }
-    var _ = digits.stream().mapToLong(Digit::radix).reduce(1, Math::multiplyExact);
+    if (declaredGroup != null) { digits.add(new Digit(declaredGroup, null, dictionary.getTupleCount(declaredGroup))); }
+var _ = digits.stream().mapToLong(Digit::radix).reduce(1, Math::multiplyExact);
     groups = digits.stream().map(Digit::group).distinct().toList();
+  }
+
+  /** Returns the index of a group's codes. A key with a declared group has no inventory. */
+  static int getCodeIndex(DimensionGroup group) {
+    return (group.isDeclared() ? DimensionGroup.INVENTORY : group).getIndex();
+  }
+
+  @Nullable DimensionGroup getDeclaredGroup() {
+    return declaredGroup;
   }
 
   int getDimensionMask() {
@@ -46,11 +57,11 @@ final class GroupingKey {
     return groups;
   }
 
-  /** Sets keys[0, count) from the tuple codes by group index. Overwrites scratch. */
+  /** Sets keys[0, count) from the tuple codes by {@link #getCodeIndex}. Overwrites scratch. */
   void computeKeys(int[][] tupleCodes, int count, int[] scratch, long[] keys) {
     Arrays.fill(keys, 0, count, 0);
     for (Digit digit : digits) {
-      int[] codes = tupleCodes[digit.group().getIndex()];
+      int[] codes = tupleCodes[getCodeIndex(digit.group())];
       if (digit.dimension() != null) {
         dictionary.projectCodes(digit.dimension(), codes, count, scratch);
         codes = scratch;

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.store.rollup;
 
+import com.caravel.adrollup.model.schema.DeclaredField;
+import com.caravel.adrollup.model.schema.FieldKind;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.Grain;
@@ -11,7 +14,7 @@ import java.util.stream.Stream;
 public record LongTermRollup(int dimensionMask, Grain grain) {
   /** Describes {@link #ALL} to users. */
   public static final String DESCRIPTION =
-      "whole quarter hours with campaign alone, or whole days, in UTC or in the zone that the advertiser had when they expired, with one of these sets: campaign, ad_group, creative; publisher, placement; country, region; device, os, browser, ad_format; campaign, country, device";
+      "whole quarter hours with campaign alone, or whole days, in UTC or in the zone that the advertiser had when they expired, with one of these sets: campaign, ad_group, creative; publisher, placement; country, region; device, os, browser, ad_format; campaign, country, device; campaign and one declared dimension that had rollups";
 
   public static final List<LongTermRollup> ALL =
       Stream.concat(
@@ -22,9 +25,23 @@ public record LongTermRollup(int dimensionMask, Grain grain) {
               DimensionGroup.ALL.stream().map(group -> create(group.getDimensions(), Grain.DAY)))
           .toList();
 
-  /** Returns a bit for the index of each grain at which requiredMask's dimensions are kept. */
-  public static int findGrains(int requiredMask) {
-    return ALL.stream()
+  /** Each declared dimension is kept together with this. */
+  public static final LongTermRollup DECLARED = create(List.of(Dimension.CAMPAIGN), Grain.DAY);
+
+  /** Returns the declared groups that expire with the raw rows. */
+  public static List<DimensionGroup> listRawOnlyGroups(Schema schema) {
+    return schema.selectFields(FieldKind::isDimension).stream()
+        .filter(DeclaredField::rawOnly)
+        .map(field -> DimensionGroup.ofIndex(field.number()))
+        .toList();
+  }
+
+  /**
+   * Returns a bit for the index of each grain at which requiredMask's dimensions are kept, together
+   * with declaredCount declared ones.
+   */
+  public static int findGrains(int requiredMask, int declaredCount) {
+    return (declaredCount == 0 ? ALL : declaredCount == 1 ? List.of(DECLARED) : List.<LongTermRollup>of()).stream()
         .filter(rollup -> DimensionMask.containsAll(rollup.dimensionMask, requiredMask))
         .mapToInt(rollup -> 1 << rollup.grain.getIndex())
         .reduce(0, (first, second) -> first | second);

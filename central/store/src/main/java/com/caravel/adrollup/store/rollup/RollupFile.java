@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.rollup;
 
+import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
@@ -29,6 +30,8 @@ import java.util.stream.IntStream;
  * <p>The body is one {@link Table} per rollup, sorted by time, then a directory table with one row
  * per rollup: {@code (section id << 19) | (an ignored bit << 18) | (dimension mask << 2) | grain
  * index}, the table's offset and length, and {@code (midnight quarter << 32) | row count}.
+ *
+ * <p>The rollups by each declared dimension have a directory of their own, and one more column.
  */
 public final class RollupFile implements SummaryFile {
   public static final String EXTENSION = ".rollup";
@@ -46,12 +49,19 @@ public final class RollupFile implements SummaryFile {
    * The footer. The times are the inclusive bounds of the raw rows.
    *
    * @param declared the further columns of every rollup; empty before format version 6
+   * @param declaredDirectories those of the declared dimensions that have rollups
+   * @param droppedGroups the declared dimensions whose values are lost. The rows had only defaults
+   *     in any other.
    */
-  record Metadata(TableLocation directory, long minTimeMs, long maxTimeMs, ColumnList declared) {
+  record Metadata(TableLocation directory, long minTimeMs, long maxTimeMs, ColumnList declared, List<DeclaredDirectory> declaredDirectories, List<DimensionGroup> droppedGroups) {
     Metadata {
       declared = Objects.requireNonNullElse(declared, ColumnList.EMPTY);
+      declaredDirectories = Objects.requireNonNullElse(declaredDirectories, List.of());
+      droppedGroups = Objects.requireNonNullElse(droppedGroups, List.of());
     }
   }
+
+  record DeclaredDirectory(DimensionGroup group, TableLocation location) {}
 
   private final DataFile file;
   private final Metadata metadata;
@@ -89,7 +99,7 @@ public final class RollupFile implements SummaryFile {
   }
 
   /** Returns a scan of a whole rollup table. */
-  private TableScan createScan(Table table, int sectionId, long advertiser, CellGrid cells) {
+  private TableScan createScan(Table table, ColumnList declared, int sectionId, long advertiser, CellGrid cells) {
     return new TableScan(
         new EventTable(
             table,
@@ -97,8 +107,7 @@ public final class RollupFile implements SummaryFile {
             true,
             cells.getCellStart(getMinTimeMs()),
             cells.getCellStart(getMaxTimeMs()),
-            metadata.declared()),
-        advertiser,
+            declared), advertiser,
         Sections.isRetraction(sectionId),
         0,
         table.getRowCount());
@@ -110,6 +119,16 @@ public final class RollupFile implements SummaryFile {
 
   public List<Measure> listDeclaredMeasures() {
     return metadata.declared().measures();
+  }
+
+  /** Returns the declared dimensions that have rollups. */
+  public List<DimensionGroup> listKeptGroups() {
+    return metadata.declaredDirectories().stream().map(DeclaredDirectory::group).toList();
+  }
+
+  /** Returns the declared dimensions that its rows had, and that have no rollups. */
+  public List<DimensionGroup> listDroppedGroups() {
+    return metadata.droppedGroups();
   }
 
   public long getMinTimeMs() {
@@ -142,6 +161,30 @@ public final class RollupFile implements SummaryFile {
   /** Returns the rollups of a section of advertiser that have all dimensions of requiredMask. */
   public List<Rollup> findRollups(
       ReadBuffers buffers, int sectionId, long advertiser, int requiredMask) {
+    return findRollups(directory, metadata.declared(), buffers, sectionId, advertiser, requiredMask);
+  }
+
+  /**
+   * Returns the rollups of a section that also have a declared group, which must not be dropped. If
+   * that had only defaults, those are the ordinary rollups.
+   */
+  public List<Rollup> findDeclaredRollups(
+      DimensionGroup group, ReadBuffers buffers, int sectionId, long advertiser, int requiredMask) {
+    if (listDroppedGroups().contains(group)) {
+      throw new IllegalArgumentException("group=%s has no rollups".formatted(group));
+    }
+    int index = listKeptGroups().indexOf(group);
+    ColumnList common = metadata.declared();
+    return index < 0
+        ? findRollups(buffers, sectionId, advertiser, requiredMask)
+        : findRollups(
+            Table.openDirectory(file.getSource(), metadata.declaredDirectories().get(index).location()),
+            new ColumnList(common.firstColumn(), List.of(group), common.measures(), common.typeMask()),
+            buffers, sectionId, advertiser, requiredMask);
+  }
+
+  private List<Rollup> findRollups(
+      Table directory, ColumnList declared, ReadBuffers buffers, int sectionId, long advertiser, int requiredMask) {
     List<Rollup> rollups = new ArrayList<>();
     int entryCount = directory.getRowCount();
     for (int entry = directory.findRow(buffers, 0, entryCount, (long) sectionId << SECTION_SHIFT);
@@ -161,19 +204,19 @@ public final class RollupFile implements SummaryFile {
             new Rollup(
                 dimensionMask,
                 cells,
-                createScan(openTable(buffers, entry), sectionId, advertiser, cells)));
+                createScan(openTable(directory, declared, buffers, entry), declared, sectionId, advertiser, cells)));
       }
     }
     return rollups;
   }
 
-  private Table openTable(ReadBuffers buffers, int entry) {
+  private Table openTable(Table directory, ColumnList declared, ReadBuffers buffers, int entry) {
     return Table.open(
         file.getSource(),
         new TableLocation(
             directory.getValue(buffers, OFFSET_COLUMN, entry),
             directory.getValue(buffers, LENGTH_COLUMN, entry),
             (int) directory.getValue(buffers, ROW_COUNT_COLUMN, entry),
-            Columns.ROLLUP_COLUMN_COUNT + listDeclaredMeasures().size()));
+            Columns.ROLLUP_COLUMN_COUNT + declared.groups().size() + declared.measures().size()));
   }
 }

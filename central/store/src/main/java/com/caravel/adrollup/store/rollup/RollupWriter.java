@@ -1,5 +1,8 @@
 package com.caravel.adrollup.store.rollup;
 
+import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import java.util.Map;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.Grain;
@@ -41,22 +44,23 @@ public final class RollupWriter implements Closeable {
   private final DataFileWriter file;
   private final ReadBuffers buffers;
   private final List<Measure> declaredMeasures;
-  private final TableWriter table;
+  private final TableWriter builtInTable;private final TableWriter declaredTable;private final List<DimensionGroup> droppedGroups;
   private final CellAggregator aggregator;
 
-  private final List<long[]> directoryEntries = new ArrayList<>();
+  private final List<long[]> directoryEntries = new ArrayList<>();private final Map<DimensionGroup, List<long[]>> declaredEntries = new TreeMap<>();
 
   /**
    * Starts a file for rows with times in [minTimeMs, maxTimeMs]. One time cell may take
    * memoryBytes.
    *
    * @param measures include all that the inputs have
+   * @param groups the declared dimensions that the inputs have or had
+   * @param rawOnlyGroups get no rollups
    */
   public RollupWriter(
       StoreDirectory directory,
       Dictionary dictionary,
-      Collection<Measure> measures,
-      long minTimeMs,
+      Collection<Measure> measures, Collection<DimensionGroup> groups, Collection<DimensionGroup> rawOnlyGroups, long minTimeMs,
       long maxTimeMs,
       long memoryBytes)
       throws IOException {
@@ -68,8 +72,11 @@ public final class RollupWriter implements Closeable {
     this.memoryBytes = memoryBytes;
     buffers = createBuffers(memoryBytes);
     declaredMeasures = measures.stream().filter(Measure::isDeclared).distinct().sorted().toList();
-    table =
-        new TableWriter(Columns.ROLLUP_COLUMN_COUNT + declaredMeasures.size(), Integer.MAX_VALUE);
+    int columnCount = Columns.ROLLUP_COLUMN_COUNT + declaredMeasures.size();
+    builtInTable = new TableWriter(columnCount, Integer.MAX_VALUE);
+    declaredTable = new TableWriter(columnCount + 1, Integer.MAX_VALUE);
+    droppedGroups = groups.stream().filter(rawOnlyGroups::contains).distinct().sorted().toList();
+    groups.stream().filter(group -> !droppedGroups.contains(group)).forEach(group -> declaredEntries.put(group, new ArrayList<>()));
     aggregator = new CellAggregator(declaredMeasures);
     file = new DataFileWriter(directory, RollupFile.EXTENSION);
   }
@@ -95,12 +102,21 @@ public final class RollupWriter implements Closeable {
             .reduce((first, second) -> first == second ? first : 0)
             .orElse(midnightQuarter);
     for (LongTermRollup rollup : LongTermRollup.ALL) {
+      writeRollup(sectionId, inputs, rollup, null, cutQuarter, directoryEntries);
+    }
+    for (var entry : declaredEntries.entrySet()) {
+      writeRollup(sectionId, inputs, LongTermRollup.DECLARED, entry.getKey(), cutQuarter, entry.getValue());
+    }
+  }
+
+  /** Writes a rollup, also by group unless that is null, and adds it to entries. */
+  private void writeRollup(int sectionId, List<RollupInput> inputs, LongTermRollup rollup, @Nullable DimensionGroup group, int cutQuarter, List<long[]> entries) throws IOException {
       CellGrid grid = new CellGrid(rollup.grain(), cutQuarter);
-      List<TableScan> sources = selectSources(inputs, rollup.dimensionMask(), grid);
+      List<TableScan> sources = selectSources(inputs, rollup.dimensionMask(), group, grid);
       if (sources.isEmpty()) {
         return;
       }
-      GroupingKey key = new GroupingKey(dictionary, rollup.dimensionMask());
+      GroupingKey key = new GroupingKey(dictionary, rollup.dimensionMask(), group);
       TableLocation location;
       try {
         location =
@@ -115,16 +131,16 @@ public final class RollupWriter implements Closeable {
         // One row per source row cannot overflow.
         location = writeUnboundedTable(sources, key, grid, 1, 0);
       }
-      directoryEntries.add(
-          RollupFile.createDirectoryEntry(sectionId, key, grid, location.offset(), location));
-    }
+      entries.add(RollupFile.createDirectoryEntry(sectionId, key, grid, location.offset(), location));
   }
 
   /** Completes, syncs and opens the file. */
   public RollupFile finishFile() throws IOException {
-    directoryEntries.sort(Comparator.comparingLong(entry -> entry[Table.KEY_COLUMN]));
-    TableLocation location =
-        TableWriter.writeRows(file, RollupFile.DIRECTORY_COLUMN_COUNT, directoryEntries);
+    TableLocation location = writeDirectory(directoryEntries);
+    List<RollupFile.DeclaredDirectory> declaredDirectories = new ArrayList<>();
+    for (var entry : declaredEntries.entrySet()) {
+      declaredDirectories.add(new RollupFile.DeclaredDirectory(entry.getKey(), writeDirectory(entry.getValue())));
+    }
     int typeMask =
         declaredMeasures.stream()
             .filter(Measure::isCount)
@@ -135,7 +151,7 @@ public final class RollupWriter implements Closeable {
     return RollupFile.open(
         directory,
         file.finishFile(
-            new RollupFile.Metadata(location, minTimeMs, maxTimeMs, declared),
+            new RollupFile.Metadata(location, minTimeMs, maxTimeMs, declared, declaredDirectories, droppedGroups),
             DataFile.MAX_FORMAT_VERSION),
         dictionary);
   }
@@ -143,6 +159,11 @@ public final class RollupWriter implements Closeable {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  private TableLocation writeDirectory(List<long[]> entries) throws IOException {
+    entries.sort(Comparator.comparingLong(entry -> entry[Table.KEY_COLUMN]));
+    return TableWriter.writeRows(file, RollupFile.DIRECTORY_COLUMN_COUNT, entries);
   }
 
   /**
@@ -154,7 +175,7 @@ public final class RollupWriter implements Closeable {
       throws IOException {
 
     int adTupleCode = readAdTupleCode(sources);
-    table.startTable(file);
+    TableWriter table = key.getDeclaredGroup() == null ? builtInTable : declaredTable;table.startTable(file);
     for (CellCursor cells = new CellCursor(buffers, sources, grid); cells.advanceCell(); ) {
       aggregator.startCell(key, maxGroupCount);
       for (TableScan rows : cells.getCellRows()) {
@@ -180,11 +201,11 @@ public final class RollupWriter implements Closeable {
 
   /** Returns the fewest rows from which the rollup by dimensionMask and grid can be computed. */
   private static List<TableScan> selectSources(
-      List<RollupInput> inputs, int dimensionMask, CellGrid grid) {
+      List<RollupInput> inputs, int dimensionMask, @Nullable DimensionGroup group, CellGrid grid) {
     List<TableScan> sources = new ArrayList<>();
     for (RollupInput input : inputs) {
       List<Rollup> usable =
-          input.rollups().stream().filter(rollup -> rollup.cells().refinesGrid(grid)).toList();
+          (group == null ? input.rollups() : input.declaredRollups().apply(group)).stream().filter(rollup -> rollup.cells().refinesGrid(grid)).toList();
       Rollup rollup = Rollup.findSmallest(usable, dimensionMask, Grain.QUARTER_HOUR, grid.grain());
       sources.addAll(rollup == null ? input.rawScans() : List.of(rollup.rows()));
     }

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.store.version;
 
+import com.caravel.adrollup.store.rollup.LongTermRollup;
+import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
@@ -135,6 +137,28 @@ public record Partition(
       measures.addAll(file.listDeclaredMeasures());
     }
     return measures;
+  }
+
+  /** Returns the declared dimensions in which rows or rollups may have other values than 0. */
+  public SortedSet<DimensionGroup> getDeclaredGroups() {
+    SortedSet<DimensionGroup> groups = new TreeSet<>();
+    segments.forEach(segment -> groups.addAll(segment.getMetadata().declared().groups()));
+    if (hasExpired()) {
+      groups.addAll(getLongTermRollups().listKeptGroups());
+    }
+    return groups;
+  }
+
+  /** Returns the declared dimensions whose values expired with the raw rows. */
+  public List<DimensionGroup> listDroppedGroups() {
+    return hasExpired() ? getLongTermRollups().listDroppedGroups() : List.of();
+  }
+
+  /** Returns the long-term rollups of a section by a declared group that is not dropped. */
+  public List<Rollup> findDeclaredRollups(DimensionGroup group, ReadBuffers buffers, int sectionId, long advertiser) {
+    return hasExpired()
+        ? getLongTermRollups().findDeclaredRollups(group, buffers, sectionId, advertiser, LongTermRollup.DECLARED.dimensionMask())
+        : List.of();
   }
 
   public long getRetractionCount() {
