@@ -1,11 +1,11 @@
 package com.caravel.adrollup.store;
 
-import java.util.stream.Stream;
-import java.util.List;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Measure;
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +68,10 @@ public record ScanRequest(
 
   /** Returns the declared dimensions that the request groups by or tests. */
   public List<Dimension> listDeclaredDimensions() {
-    return Stream.concat(dimensions.stream(), condition.getDimensions().stream()).filter(Dimension::isDeclared).distinct().toList();
+    return Stream.concat(dimensions.stream(), condition.getDimensions().stream())
+        .filter(Dimension::isDeclared)
+        .distinct()
+        .toList();
   }
 
   public boolean readsDeclaredDimensions() {

@@ -1,36 +1,36 @@
 package com.caravel.adrollup.store;
 
-import com.caravel.adrollup.model.query.TimeRange;
-import com.caravel.adrollup.model.topology.TopologyBuilder;
-import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.model.schema.SchemaRules;
-import com.caravel.adrollup.model.schema.Schema;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import com.caravel.adrollup.model.event.DimensionGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.schema.Schema;
+import com.caravel.adrollup.model.schema.SchemaRules;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.TopologyBuilder;
 import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.store.rollup.CellGrid;
 import com.caravel.adrollup.transport.DiskReserve;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -260,18 +260,24 @@ class RetentionTest {
     fixture.getSimulation().runFor(120_000);
     fixture.restartAfterPowerCut();
 
-    List<Event> unpurged = events.stream().filter(event -> event.advertiser() != PURGED_ADVERTISER).toList();
+    List<Event> unpurged =
+        events.stream().filter(event -> event.advertiser() != PURGED_ADVERTISER).toList();
     assertRetained(fixture, unpurged);
     Dimension unused = Dimension.ofDeclared("unused", DimensionGroup.ofIndex(6), false);
     try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
-      for (Dimension dimension : Stream.concat(RandomEvents.DECLARED_DIMENSIONS.stream(), Stream.of(unused)).toList()) {
+      for (Dimension dimension :
+          Stream.concat(RandomEvents.DECLARED_DIMENSIONS.stream(), Stream.of(unused)).toList()) {
         ScanRequest request = createRequest(ROLLUP_FLOOR_MS, Dimension.CAMPAIGN, dimension);
-        assertThat(StoreModel.aggregateScans(snapshot, request)).isEqualTo(new StoreModel(unpurged).aggregateEvents(request));
+        assertThat(StoreModel.aggregateScans(snapshot, request))
+            .isEqualTo(new StoreModel(unpurged).aggregateEvents(request));
         for (ScanRequest refused :
             List.of(
                 createRequest(ROLLUP_FLOOR_MS + 900_000, dimension),
                 createRequest(ROLLUP_FLOOR_MS, Dimension.DEVICE, dimension),
-                createRequest(ROLLUP_FLOOR_MS, Dimension.ofDeclared("other", DimensionGroup.ofIndex(7), false), dimension))) {
+                createRequest(
+                    ROLLUP_FLOOR_MS,
+                    Dimension.ofDeclared("other", DimensionGroup.ofIndex(7), false),
+                    dimension))) {
           assertThatThrownBy(() -> snapshot.planScans(refused)).hasMessageContaining("expired");
         }
       }
@@ -283,14 +289,17 @@ class RetentionTest {
     Schema schema =
         SchemaRules.createSchema(
             """
-            {"dimensions": {"deal": {"type": "string"}, "url": {"type": "string", "rollup": false}}}""", 0);
+            {"dimensions": {"deal": {"type": "string"}, "url": {"type": "string", "rollup": false}}}""",
+            0);
     Dimension deal = schema.listRollupDimensions().getFirst();
     Dimension url = schema.listDimensions().getLast();
     List<Long> digests = new ArrayList<>();
     for (int dealCount : new int[] {3, 3, 4}) {
       StoreFixture fixture = new StoreFixture(digests.size(), Settings.DEFAULTS);
       NodeEnvironment node = fixture.getEnvironment();
-      fixture.await(node.topologyStore().install(new TopologyBuilder(node.topology()).setSchema(schema).build()));
+      fixture.await(
+          node.topologyStore()
+              .install(new TopologyBuilder(node.topology()).setSchema(schema).build()));
       SplittableRandom random = new SplittableRandom(digests.size());
       List<Event> events =
           IntStream.range(0, 2_000)
@@ -298,7 +307,12 @@ class RetentionTest {
                   index ->
                       Event.builder("e" + index, ROLLUP_FLOOR_MS + index, EventType.IMPRESSION, 1)
                           .setDeclaredValue(deal, index < 1_000 ? "" : "d" + index % dealCount)
-                          .setDeclaredValue(url, random.longs(10).mapToObj(Long::toHexString).collect(Collectors.joining()))
+                          .setDeclaredValue(
+                              url,
+                              random
+                                  .longs(10)
+                                  .mapToObj(Long::toHexString)
+                                  .collect(Collectors.joining()))
                           .build())
               .toList();
       fixture.foldEvents(0, events.subList(0, 1_000));
@@ -306,19 +320,27 @@ class RetentionTest {
       fixture.foldEvents(1, events.subList(1_000, 2_000));
       // The dictionary's generation ends at midnight.
       fixture.getSimulation().runFor(DAY_MS);
-      fixture.await(fixture.getStore().applyRetention(new Retention(RAW_FLOOR_MS, ROLLUP_FLOOR_MS, Set.of())));
+      fixture.await(
+          fixture
+              .getStore()
+              .applyRetention(new Retention(RAW_FLOOR_MS, ROLLUP_FLOOR_MS, Set.of())));
       fixture.await(fixture.getStore().compact());
       fixture.getSimulation().runFor(120_000);
 
       try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
         ScanRequest request = createRequest(ROLLUP_FLOOR_MS, deal);
-        assertThat(StoreModel.aggregateScans(snapshot, request)).isEqualTo(new StoreModel(events).aggregateEvents(request));
-        assertThatThrownBy(() -> snapshot.planScans(createRequest(ROLLUP_FLOOR_MS, url))).hasMessageContaining("expired");
+        assertThat(StoreModel.aggregateScans(snapshot, request))
+            .isEqualTo(new StoreModel(events).aggregateEvents(request));
+        assertThatThrownBy(() -> snapshot.planScans(createRequest(ROLLUP_FLOOR_MS, url)))
+            .hasMessageContaining("expired");
       }
       Map<String, Integer> sizes = fixture.getMachine().getDisk().getFileSizes();
-      assertThat(fixture.listPaths(".values").stream().mapToLong(sizes::get).sum()).isBetween(1L, 20L * events.size());
+      assertThat(fixture.listPaths(".values").stream().mapToLong(sizes::get).sum())
+          .isBetween(1L, 20L * events.size());
       ExpiredDays days = fixture.getStore().getExpiredDays();
-      digests.add(days.computeDigest(days.listDays(new TimeRange(ROLLUP_FLOOR_MS, RAW_FLOOR_MS)).getFirst(), Set.of()));
+      digests.add(
+          days.computeDigest(
+              days.listDays(new TimeRange(ROLLUP_FLOOR_MS, RAW_FLOOR_MS)).getFirst(), Set.of()));
     }
     assertThat(digests.getFirst()).isEqualTo(digests.get(1)).isNotEqualTo(digests.get(2));
   }

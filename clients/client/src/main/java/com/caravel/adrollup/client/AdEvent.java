@@ -2,6 +2,7 @@ package com.caravel.adrollup.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.caravel.adrollup.model.batch.NamedBatch;
 import com.caravel.adrollup.model.event.EventType;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -56,8 +57,11 @@ public final class AdEvent {
   boolean isVoid;
   String reason = "";
 
-  /** The Strings and Longs of declared fields by name, or null if none was set. */
-  @Nullable Map<String, Object> declaredValues;
+  /** The values of declared fields by name, or null if none was set. */
+  @Nullable Map<String, DeclaredValue> declaredValues;
+
+  /** Has {@code text} if it is a string, and otherwise {@code number}. */
+  record DeclaredValue(NamedBatch.Kind kind, String text, long number) {}
 
   public AdEvent(String eventId, long eventTimeMs, Type type, long advertiser) {
     this(
@@ -149,17 +153,18 @@ public final class AdEvent {
 
   /** Sets a string dimension that the cluster's schema declares. */
   public AdEvent setDimension(String name, @Nullable String value) {
-    return setDeclaredValue(name, value == null ? "" : value);
+    return setDeclaredValue(
+        name, new DeclaredValue(NamedBatch.Kind.STRING, value == null ? "" : value, 0));
   }
 
   /** Sets an integer dimension that the cluster's schema declares. */
   public AdEvent setDimension(String name, long value) {
-    return setDeclaredValue(name, value);
+    return setDeclaredValue(name, new DeclaredValue(NamedBatch.Kind.INTEGER, "", value));
   }
 
   /** Sets an amount that the cluster's schema declares. */
   public AdEvent setAmount(String name, long value) {
-    return setDeclaredValue(name, value);
+    return setDeclaredValue(name, new DeclaredValue(NamedBatch.Kind.AMOUNT, "", value));
   }
 
   /** Marks a correction: the highest revision wins. Needs a token with the backfill scope. */
@@ -185,7 +190,7 @@ public final class AdEvent {
     return AdEventEncoder.formatEvent(this);
   }
 
-  private AdEvent setDeclaredValue(String name, Object value) {
+  private AdEvent setDeclaredValue(String name, DeclaredValue value) {
     if (declaredValues == null) {
       declaredValues = new LinkedHashMap<>();
     }

@@ -3,6 +3,7 @@ package com.caravel.adrollup.client;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.caravel.adrollup.model.batch.NamedBatch;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
@@ -109,11 +110,11 @@ final class AdEventEncoder {
     writeOptional(REVISION, event.revision);
     writeOptional(REASON, event.reason);
     if (event.declaredValues != null) {
-      for (Map.Entry<String, Object> field : event.declaredValues.entrySet()) {
-        if (field.getValue() instanceof Long number) {
-          generator.writeNumberField(field.getKey(), number);
+      for (Map.Entry<String, AdEvent.DeclaredValue> field : event.declaredValues.entrySet()) {
+        if (field.getValue().kind() != NamedBatch.Kind.STRING) {
+          generator.writeNumberField(field.getKey(), field.getValue().number());
         } else {
-          generator.writeStringField(field.getKey(), (String) field.getValue());
+          generator.writeStringField(field.getKey(), field.getValue().text());
         }
       }
     }

@@ -13,5 +13,5 @@ sealed interface BatchPayload permits ColumnarPayload, NdjsonPayload {
   HttpRequest.BodyPublisher createBody(Compression compression) throws IOException;
 
   /** Returns the same events in the format that every release reads. */
-  NdjsonPayload toNdjson();
+  NdjsonPayload toNdjson() throws IOException;
 }

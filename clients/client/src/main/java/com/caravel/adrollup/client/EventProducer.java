@@ -77,8 +77,9 @@ public final class EventProducer implements AutoCloseable {
       if (!awaitSpace()) {
         return failWithFullBuffer();
       }
-      if (row.isEncodable()) {
-        return appendRow(row);
+      CompletableFuture<SendResult> result = row.isEncodable() ? tryAppendRow(row) : null;
+      if (result != null) {
+        return result;
       }
       // The site decides the code and detail of every rejection.
       int length = encoder.encodeEvent(event);
@@ -196,11 +197,18 @@ public final class EventProducer implements AutoCloseable {
     return addEvent(ndjsonBatch, length + 1);
   }
 
-  private CompletableFuture<SendResult> appendRow(ColumnarRow row) {
+  /** Returns null if the row's declared fields do not fit the batch. */
+  private @Nullable CompletableFuture<SendResult> tryAppendRow(ColumnarRow row) {
     if (columnarBatch == null || columnarBatch.isSealed()) {
-      columnarBatch = queueBatch(new ColumnarPayload(builder));
+      ColumnarPayload payload = new ColumnarPayload(builder, options.ignoredFields);
+      if (!payload.tryAppendRow(row)) {
+        return null;
+      }
+      columnarBatch = queueBatch(payload);
+    } else if (!((ColumnarPayload) columnarBatch.getPayload()).tryAppendRow(row)) {
+      return null;
     }
-    row.appendTo(builder);
+
     return addEvent(columnarBatch, row.getByteCount());
   }
 

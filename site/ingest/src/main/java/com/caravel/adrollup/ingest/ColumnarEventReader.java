@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.caravel.adrollup.model.ByteSlices;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.CorruptBatchException;
+import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.batch.NamedBatch;
 import com.caravel.adrollup.model.batch.TupleTable;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
@@ -14,7 +16,6 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventIds;
-import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.event.Tuples;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,6 +23,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.CharsetDecoder;
+import java.util.Objects;
 
 /**
  * Validates a client's columnar batch. Not thread-safe.
@@ -63,30 +65,35 @@ final class ColumnarEventReader {
               .formatted(IngestLimits.MAX_COLUMNAR_BYTES));
     }
     try {
-      return checkBuiltIn(
-          BatchCodec.decodeUntrusted(ByteBuffer.wrap(bytes), IngestLimits.MAX_COLUMNAR_ROWS));
+      return resolveNames(
+          NamedBatch.decode(bytes, IngestLimits.MAX_COLUMNAR_ROWS), options.schema());
     } catch (CorruptBatchException e) {
       throw ServiceException.invalidRequest("invalid_batch", String.valueOf(e.getMessage()));
     } catch (UnsupportedFormatException e) {
-      // This status makes a client of a later release repeat the request as NDJSON.
-      throw new ServiceException(
-          ErrorCategory.UNSUPPORTED_MEDIA_TYPE,
-          "unsupported_media_type",
-          String.valueOf(e.getMessage()));
+      throw createUnsupportedError(String.valueOf(e.getMessage()));
     }
   }
 
-  /** A batch has declared fields by number, and so cannot show that it means this cluster's. */
-  private static EventBatch checkBuiltIn(EventBatch batch) {
-    if (!batch.getDeclaredColumns().isEmpty()
-        || (batch.computeTypeMask() & ~EventType.BUILT_IN_MASK) != 0) {
-      throw new ServiceException(
-          ErrorCategory.UNSUPPORTED_MEDIA_TYPE,
-          "unsupported_media_type",
-          BatchCodec.MEDIA_TYPE
-              + " takes only built-in fields and types; send declared ones as NDJSON");
+  /** Leaves unknown and staged names to NDJSON, which decides their errors for each event. */
+  private static EventBatch resolveNames(NamedBatch named, InputSchema schema) {
+    if (named.hasUnnamedFields()) {
+      throw createUnsupportedError("The batch has a declared field without a name");
     }
-    return batch;
+    return named.renumberFields(
+        field ->
+            schema
+                .findNumber(field)
+                .orElseThrow(
+                    () ->
+                        createUnsupportedError(
+                            "The schema has no usable field '%s'; send the events as NDJSON"
+                                .formatted(field))));
+  }
+
+  /** This status makes a client repeat the request as NDJSON. */
+  private static ServiceException createUnsupportedError(String detail) {
+    return new ServiceException(
+        ErrorCategory.UNSUPPORTED_MEDIA_TYPE, "unsupported_media_type", detail);
   }
 
   /** Passes all rows to sink. A row's line is its index plus one. */
@@ -95,6 +102,7 @@ final class ColumnarEventReader {
         && !batch.hasReasons()
         && areRowsValid(rules)
         && DimensionGroup.ALL.stream().allMatch(this::areTuplesValid)
+        && event.getSchema().listDeclaredFields().stream().allMatch(this::areValuesValid)
         && batch.hasCanonicalTuples()
         && sink.tryAcceptBatch(batch)) {
       return;
@@ -148,6 +156,33 @@ final class ColumnarEventReader {
     return true;
   }
 
+  private boolean areValuesValid(EventField field) {
+    if (!hasColumn(field) || field.group == null) {
+      return true;
+    }
+    TupleTable tuples = batch.getTuples(field.group);
+    byte[] bytes = tuples.getBytes();
+    if (field.isString()
+        && ByteSlices.isAscii(bytes, 0, tuples.getEnd(tuples.getTupleCount() - 1))) {
+      return true;
+    }
+    for (int code = 1; code < tuples.getTupleCount(); code++) {
+      if (field.isString()
+          ? !isUtf8(bytes, tuples.getStart(code), tuples.getEnd(code))
+          : Tuples.readDeclaredLong(bytes, tuples.getStart(code), tuples.getEnd(code)) <= 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean hasColumn(EventField field) {
+    DeclaredColumns declared = batch.getDeclaredColumns();
+    return field.group != null
+        ? field.group.getDeclaredIndex() < declared.groupCount()
+        : Objects.requireNonNull(field.amount).getDeclaredIndex() < declared.amountCount();
+  }
+
   private boolean isUtf8(byte[] bytes, int start, int end) {
     return ByteSlices.isAscii(bytes, start, end)
         || strictDecoder
@@ -160,7 +195,7 @@ final class ColumnarEventReader {
   private void setFields(int row) throws CharacterCodingException {
     setId(batch.getIdBytes(), batch.getIdOffsets()[row], batch.getIdOffsets()[row + 1]);
     event.setInteger(EventField.EVENT_TIME, batch.getEventTimesMs()[row]);
-    event.setText(EventField.TYPE, EventType.fromCode(batch.getTypeCodes()[row]).getApiName());
+    event.setText(EventField.TYPE, event.getSchema().getTypeName(batch.getTypeCodes()[row]));
     // The dimension fields are consecutive, in the order of their groups' tuples.
     int fieldIndex = EventField.ADVERTISER.index;
     for (DimensionGroup group : DimensionGroup.ALL) {
@@ -181,6 +216,31 @@ final class ColumnarEventReader {
     event.setInteger(EventField.REVISION, batch.getRevisions()[row]);
     event.setVoid(batch.getVoidFlags()[row]);
     event.setText(EventField.REASON, batch.getReason(row));
+    for (EventField field : event.getSchema().listDeclaredFields()) {
+      if (hasColumn(field)) {
+        setDeclaredField(field, row);
+      }
+    }
+  }
+
+  /** Leaves a default absent, because the column of a field that was not sent has only those. */
+  private void setDeclaredField(EventField field, int row) throws CharacterCodingException {
+    if (field.group == null) {
+      long amount = batch.getAmounts(Objects.requireNonNull(field.amount))[row];
+      if (amount != 0) {
+        event.setInteger(field, amount);
+      }
+      return;
+    }
+    TupleTable tuples = batch.getTuples(field.group);
+    int code = batch.getCodes(field.group)[row];
+    if (code != 0 && field.isString()) {
+      setString(field, tuples.getBytes(), tuples.getStart(code), tuples.getEnd(code));
+    } else if (code != 0) {
+      event.setInteger(
+          field,
+          Tuples.readDeclaredLong(tuples.getBytes(), tuples.getStart(code), tuples.getEnd(code)));
+    }
   }
 
   private void setId(byte[] bytes, int start, int end) throws CharacterCodingException {

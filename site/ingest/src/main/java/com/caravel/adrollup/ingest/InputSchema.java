@@ -1,5 +1,6 @@
 package com.caravel.adrollup.ingest;
 
+import com.caravel.adrollup.model.batch.NamedBatch;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.event.Measure;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +102,15 @@ public final class InputSchema {
 
   public String getTypeName(int typeCode) {
     return typeNamesByCode.get(typeCode);
+  }
+
+  /** Returns the number of the declared field with that name and kind, unless it is staged. */
+  OptionalInt findNumber(NamedBatch.Field named) {
+    return schema.fields().stream()
+        .filter(field -> field.state() != FieldState.STAGED)
+        .filter(field -> NamedBatch.Field.fromDeclaration(field).equals(Optional.of(named)))
+        .mapToInt(DeclaredField::number)
+        .findFirst();
   }
 
   /** Returns all fields in the order of their indexes. */

@@ -8,15 +8,21 @@ import static com.caravel.adrollup.ingest.IngestFixture.decodeEvents;
 import static com.caravel.adrollup.ingest.IngestFixture.listErrors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.BatchCompression;
 import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.batch.EventBatchBuilder;
+import com.caravel.adrollup.model.batch.NamedBatch;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
+import com.caravel.adrollup.model.event.DeclaredValues;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.event.Measure;
+import com.caravel.adrollup.model.event.Tuples;
 import com.caravel.adrollup.model.schema.EventJson;
 import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.schema.SchemaDocument;
@@ -27,6 +33,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -153,6 +160,53 @@ class DeclaredInputTest {
               IngestFixture.parseBody(
                   BatchCodec.MEDIA_TYPE, batch, Map.of(), IngestFixture.BACKFILL));
     }
+  }
+
+  @Test
+  void clientBatchHasItsFieldsValidatedByName() throws IOException {
+    List<NamedBatch.Field> fields =
+        List.of(new NamedBatch.Field(NamedBatch.Kind.INTEGER, "line_item"));
+    EventBatchBuilder builder = new EventBatchBuilder();
+    for (byte[] tuple :
+        List.of(
+            Tuples.encodeDeclaredLong(5),
+            Tuples.encodeDeclaredLong(-5),
+            new byte[3],
+            new byte[8])) {
+      builder.addEvent(
+          IngestFixture.createEvent("a")
+              .setDeclared(DeclaredValues.of(new byte[][] {tuple}, new long[0]))
+              .build());
+    }
+    byte[] batch = NamedBatch.encode(builder, fields).array();
+    IngestResult result = parseBatch(SCHEMA, batch);
+
+    assertThat(listErrors(result)).containsExactly("2 invalid_value", "3 invalid_value");
+    assertThat(decodeEvents(result))
+        .isEqualTo(
+            decodeEvents(
+                parseBody(
+                    SCHEMA, NDJSON, addFields("a", "\"line_item\":5") + "\n" + createLine("a"))));
+    Schema staged = SchemaRules.applyFile(Schema.BUILT_IN, SchemaFile.parseFile(FILE));
+    assertRefused("unsupported_media_type", () -> parseBatch(staged, batch));
+    assertRefused("unsupported_media_type", () -> parseBatch(Schema.BUILT_IN, batch));
+    byte[] repeated =
+        NamedBatch.encode(builder, List.of(fields.getFirst(), fields.getFirst())).array();
+    assertRefused("invalid_batch", () -> parseBatch(SCHEMA, repeated));
+    // Earlier releases answer this exception with 415.
+    assertThatThrownBy(() -> BatchCodec.decodeUntrusted(ByteBuffer.wrap(batch), 10))
+        .isInstanceOf(UnsupportedFormatException.class);
+  }
+
+  private static IngestResult parseBatch(Schema schema, byte[] batch) throws IOException {
+    return IngestParser.parse(
+        new ByteArrayInputStream(batch),
+        IngestRequest.fromHeaders(
+            BatchCodec.MEDIA_TYPE,
+            null,
+            ReadOptions.fromParameters(_ -> null, InputSchema.of(schema)),
+            IngestFixture.BACKFILL,
+            Settings.DEFAULTS));
   }
 
   private static ObjectNode fillDefaults(ObjectNode line) {

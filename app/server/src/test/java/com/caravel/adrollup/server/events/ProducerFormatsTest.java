@@ -12,10 +12,13 @@ import com.caravel.adrollup.ingest.EventRules;
 import com.caravel.adrollup.ingest.IngestParser;
 import com.caravel.adrollup.ingest.IngestRequest;
 import com.caravel.adrollup.ingest.IngestResult;
+import com.caravel.adrollup.ingest.InputSchema;
 import com.caravel.adrollup.ingest.ReadOptions;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.schema.SchemaRules;
 import com.caravel.adrollup.model.settings.Settings;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -78,19 +81,32 @@ class ProducerFormatsTest {
           NOW_MS + 7_200_000,
           NOW_MS - 40_000_000_000L);
 
+  private static final ReadOptions OPTIONS =
+      ReadOptions.fromParameters(
+          _ -> null,
+          InputSchema.of(
+              SchemaRules.createSchema(
+                  """
+                  {"dimensions": {"unused": {"type": "string"}, "deal_id": {"type": "string"}, "line_item": {"type": "integer"}},
+                   "event_types": {"video": {"metric": "videos"}, "viewable": {"metric": "viewables"}},
+                   "amounts": {"bid_micros": {"money": true}, "fee_micros": {"money": true}}}""",
+                  0)));
+
   private enum Route {
     NDJSON,
     COLUMNAR,
     COLUMNAR_REFUSED
   }
 
-  private record Outcome(List<SendResult> results, List<String> savedRows) {}
+  private record Outcome(
+      List<SendResult> results, List<String> savedRows, int columnarEventCount) {}
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void givesEqualOutcomesByEveryRoute(int seed) throws IOException {
     Random random = new Random(seed);
-    List<AdEvent> events = Stream.generate(() -> createEvent(random)).limit(1500).toList();
+    List<AdEvent> events =
+        Stream.generate(() -> createEvent(random, seed > 4, seed > 6)).limit(1500).toList();
     EventRules rules = EventRules.create(Settings.DEFAULTS, seed % 2 == 0, NOW_MS);
     Outcome expected = sendEvents(events, rules, Route.NDJSON);
     assertThat(expected.results())
@@ -104,6 +120,9 @@ class ProducerFormatsTest {
             .isEqualTo(expected.results().get(index));
       }
       assertThat(actual.savedRows()).isEqualTo(expected.savedRows());
+      if (route == Route.COLUMNAR && seed <= 6) {
+        assertThat(actual.columnarEventCount()).isGreaterThan(events.size() / 2);
+      }
     }
 
     // Batches without rejections are validated by column.
@@ -117,7 +136,32 @@ class ProducerFormatsTest {
         .isEqualTo(expected.savedRows());
   }
 
-  private static AdEvent createEvent(Random random) {
+  /** With hasWrongNames, some fields are unknown, built in, or of another kind. */
+  private static AdEvent createEvent(
+      Random random, boolean hasDeclaredFields, boolean hasWrongNames) {
+    List<String> types = List.of("impression", "click", "conversion", "viewable", "video");
+    boolean isWrong = hasWrongNames && random.nextInt(50) == 0;
+    AdEvent event =
+        createEvent(
+            random,
+            isWrong && random.nextInt(4) == 0
+                ? "other"
+                : types.get(random.nextInt(hasDeclaredFields ? 5 : 3)));
+    if (isWrong) {
+      String name = List.of("other", "campaign", "deal_id", "Deal Id").get(random.nextInt(4));
+      return event.setDimension(name, random.nextLong(2));
+    }
+    for (int count = hasDeclaredFields ? random.nextInt(4) : 0; count > 0; count--) {
+      switch (random.nextInt(3)) {
+        case 0 -> event.setAmount("fee_micros", createNumber(random));
+        case 1 -> event.setDimension("line_item", createNumber(random));
+        default -> event.setDimension("deal_id", createText(random));
+      }
+    }
+    return event;
+  }
+
+  private static AdEvent createEvent(Random random, String type) {
     String uuid = new UUID(random.nextLong(), random.nextLong()).toString();
     String id =
         List.of(uuid, uuid.toUpperCase(Locale.ROOT), uuid.substring(random.nextInt(36)))
@@ -125,7 +169,7 @@ class ProducerFormatsTest {
     return new AdEvent(
             selectValue(random, id, EDGE_TEXTS),
             selectValue(random, NOW_MS - random.nextInt(60_000), EDGE_NUMBERS),
-            List.of(AdEvent.Type.values()).get(random.nextInt(3)),
+            type,
             createNumber(random))
         .setCampaign(createNumber(random))
         .setAdGroup(createNumber(random))
@@ -163,6 +207,7 @@ class ProducerFormatsTest {
       throws IOException {
     List<String> savedRows = Collections.synchronizedList(new ArrayList<>());
     AtomicInteger columnarRequestCount = new AtomicInteger();
+    AtomicInteger columnarEventCount = new AtomicInteger();
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext(
@@ -176,11 +221,18 @@ class ProducerFormatsTest {
               exchange.getRequestBody().readAllBytes();
               exchange.sendResponseHeaders(415, -1);
             } else {
-              saveEvents(
-                  exchange,
-                  IngestRequest.fromHeaders(
-                      contentType, null, ReadOptions.DEFAULTS, rules, Settings.DEFAULTS),
-                  savedRows);
+              try {
+                int eventCount =
+                    saveEvents(
+                        exchange,
+                        IngestRequest.fromHeaders(
+                            contentType, null, OPTIONS, rules, Settings.DEFAULTS),
+                        savedRows);
+                columnarEventCount.addAndGet(isColumnar ? eventCount : 0);
+              } catch (ServiceException e) {
+                exchange.sendResponseHeaders(
+                    e.getCode().equals("unsupported_media_type") ? 415 : 400, -1);
+              }
             }
           }
         });
@@ -202,13 +254,15 @@ class ProducerFormatsTest {
       assertThat(columnarRequestCount.get() > 0).isEqualTo(route != Route.NDJSON);
       return new Outcome(
           futures.stream().map(CompletableFuture::join).toList(),
-          savedRows.stream().sorted().toList());
+          savedRows.stream().sorted().toList(),
+          columnarEventCount.get());
     } finally {
       server.stop(0);
     }
   }
 
-  private static void saveEvents(
+  /** Returns the number of the request's events. */
+  private static int saveEvents(
       HttpExchange exchange, IngestRequest request, List<String> savedRows) throws IOException {
     IngestResult result = IngestParser.parse(exchange.getRequestBody(), request);
     for (var encoded : result.batches()) {
@@ -221,5 +275,6 @@ class ProducerFormatsTest {
         Json.toBytes(Map.of("accepted", result.acceptedCount(), "errors", result.errors()));
     exchange.sendResponseHeaders(result.rejectedCount() == 0 ? 200 : 422, response.length);
     exchange.getResponseBody().write(response);
+    return (int) (result.acceptedCount() + result.rejectedCount());
   }
 }

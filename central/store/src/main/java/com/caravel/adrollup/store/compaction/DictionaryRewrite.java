@@ -111,7 +111,9 @@ public final class DictionaryRewrite {
             .forEach(group -> markScan(rollup.rows(), group));
       }
       for (DimensionGroup group : file.listKeptGroups()) {
-        for (Rollup rollup : file.findDeclaredRollups(group, buffers, sectionId, Sections.getAdvertiser(source, sectionId), 0)) {
+        for (Rollup rollup :
+            file.findDeclaredRollups(
+                group, buffers, sectionId, Sections.getAdvertiser(source, sectionId), 0)) {
           markScan(rollup.rows(), DimensionGroup.AD);
           markScan(rollup.rows(), group);
         }

@@ -1,7 +1,5 @@
 package com.caravel.adrollup.store.compaction;
 
-import java.util.stream.Stream;
-import com.caravel.adrollup.store.rollup.LongTermRollup;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.HourDigest;
@@ -14,6 +12,7 @@ import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.rollup.CellGrid;
+import com.caravel.adrollup.store.rollup.LongTermRollup;
 import com.caravel.adrollup.store.rollup.RollupInput;
 import com.caravel.adrollup.store.rollup.RollupWriter;
 import com.caravel.adrollup.store.row.DigestAccumulator;
@@ -28,6 +27,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.stream.Stream;
 
 /** Writes the outputs of compaction jobs, on a worker. */
 public record JobRunner(
@@ -251,14 +251,19 @@ public record JobRunner(
   }
 
   private RollupWriter startRollups(List<Partition> inputs) throws IOException {
-    List<DimensionGroup> dropped = inputs.stream().flatMap(input -> input.listDroppedGroups().stream()).toList();
-    List<DimensionGroup> rawOnly = LongTermRollup.listRawOnlyGroups(directory.environment().topology().schema());
+    List<DimensionGroup> dropped =
+        inputs.stream().flatMap(input -> input.listDroppedGroups().stream()).toList();
+    List<DimensionGroup> rawOnly =
+        LongTermRollup.listRawOnlyGroups(directory.environment().topology().schema());
     return new RollupWriter(
         directory,
         inputs.getFirst().getDictionary(),
         inputs.stream().flatMap(input -> input.getMeasures().stream()).toList(),
-Stream.concat(dropped.stream(), inputs.stream().flatMap(input -> input.getDeclaredGroups().stream())).toList(),
-Stream.concat(dropped.stream(), rawOnly.stream()).toList(),
+        Stream.concat(
+                dropped.stream(),
+                inputs.stream().flatMap(input -> input.getDeclaredGroups().stream()))
+            .toList(),
+        Stream.concat(dropped.stream(), rawOnly.stream()).toList(),
         Partition.findMinTimeMs(inputs),
         Partition.findMaxTimeMs(inputs),
         rollupMemoryBytes);
@@ -274,7 +279,10 @@ Stream.concat(dropped.stream(), rawOnly.stream()).toList(),
         segment.addScan(buffers, sectionId, advertiser, Long.MIN_VALUE, Long.MAX_VALUE, rawScans);
       }
       inputs.add(
-          new RollupInput(rawScans, partition.findRollups(buffers, sectionId, advertiser, 0), group -> partition.findDeclaredRollups(group, buffers, sectionId, advertiser)));
+          new RollupInput(
+              rawScans,
+              partition.findRollups(buffers, sectionId, advertiser, 0),
+              group -> partition.findDeclaredRollups(group, buffers, sectionId, advertiser)));
     }
     return inputs;
   }

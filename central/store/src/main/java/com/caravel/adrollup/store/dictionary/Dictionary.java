@@ -179,7 +179,8 @@ public final class Dictionary implements StoreDictionary {
   public boolean hasDeclaredValues(DimensionGroup group) {
     Column column = getGroup(group).getColumn(0);
     return column.getValueCount() > 2
-        || (column.getValueCount() == 2 && column.findValueCode(DictionaryCopier.createPlaceholder()) < 0);
+        || (column.getValueCount() == 2
+            && column.findValueCode(DictionaryCopier.createPlaceholder()) < 0);
   }
 
   /** Returns the part of group, for adding tuples. */

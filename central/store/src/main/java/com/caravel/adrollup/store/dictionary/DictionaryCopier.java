@@ -49,9 +49,11 @@ public record DictionaryCopier(StoreDirectory directory, ParallelTasks tasks) {
     return DictionaryFile.ofImmutable(new Dictionary(copy));
   }
 
-  static byte[] createPlaceholder() { return new byte[] {PLACEHOLDER_BYTE}; }
+  static byte[] createPlaceholder() {
+    return new byte[] {PLACEHOLDER_BYTE};
+  }
 
-/** Returns a copy of source that also keeps its value codes. */
+  /** Returns a copy of source that also keeps its value codes. */
   MappedDictionary copyDictionary(Dictionary source) throws IOException {
     return writeFile(source, (file, arena, index) -> copyAllTuples(file, arena, source, index));
   }

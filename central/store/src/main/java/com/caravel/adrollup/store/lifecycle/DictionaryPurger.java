@@ -1,11 +1,9 @@
 package com.caravel.adrollup.store.lifecycle;
 
-import java.util.HashSet;
-import java.util.Set;
-import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.compaction.DictionaryRewrite;
+import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.rollup.RollupFile;
@@ -14,14 +12,17 @@ import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.WorkerPool;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
  * Applies a {@link DictionaryRewrite} to each generation that has a purged advertiser, once
- * compaction has removed that advertiser's rows, or values that expired with their raw rows. For the event loop only.
+ * compaction has removed that advertiser's rows, or values that expired with their raw rows. For
+ * the event loop only.
  */
 final class DictionaryPurger {
   /** Runs a task while no compaction or import does. */
@@ -39,9 +40,12 @@ final class DictionaryPurger {
 
   /** Rewrites one generation if that is due, and completes with whether it did. */
   CompletableFuture<Boolean> runStep() {
-    Retention retention = state.getView().getDurableRetention();Set<Dictionary> withDroppedValues = findDictionariesWithDroppedValues();
+    Retention retention = state.getView().getDurableRetention();
+    Set<Dictionary> withDroppedValues = findDictionariesWithDroppedValues();
     for (DictionaryFile file : getContents().dictionaries()) {
-      if ((retention.hasPurgedAdvertiser(file.dictionary()) || withDroppedValues.contains(file.dictionary())) && isReady(file, retention)) {
+      if ((retention.hasPurgedAdvertiser(file.dictionary())
+              || withDroppedValues.contains(file.dictionary()))
+          && isReady(file, retention)) {
         DictionaryRewrite rewrite = new DictionaryRewrite(file.dictionary(), retention);
         return markFiles(rewrite, file)
             .thenCompose(_ -> exclusiveRunner.runTask(() -> replaceFile(file, rewrite)));
@@ -59,7 +63,10 @@ final class DictionaryPurger {
         if (dictionary.isImmutable()
             && dictionary.hasDeclaredValues(group)
             && getContents().partitions().stream()
-                .noneMatch(other -> other.getDictionary() == dictionary && other.getDeclaredGroups().contains(group))) {
+                .noneMatch(
+                    other ->
+                        other.getDictionary() == dictionary
+                            && other.getDeclaredGroups().contains(group))) {
           found.add(dictionary);
         }
       }

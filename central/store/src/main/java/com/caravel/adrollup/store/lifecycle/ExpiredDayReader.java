@@ -36,7 +36,9 @@ record ExpiredDayReader(StoreState state) implements ExpiredDays {
       List<Partition> partitions = version.getDay(day.startMs());
       return listFiles(partitions).equals(day.files())
           ? RollupDigester.computeDigest(
-              partitions, state.getDirectory().environment().topology().schema(), excludedAdvertisers,
+              partitions,
+              state.getDirectory().environment().topology().schema(),
+              excludedAdvertisers,
               () -> listFiles(state.getView().version().getDay(day.startMs())).equals(day.files()))
           : null;
     } finally {

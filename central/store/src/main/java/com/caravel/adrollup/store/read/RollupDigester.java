@@ -1,16 +1,15 @@
 package com.caravel.adrollup.store.read;
 
-import java.util.function.IntToLongFunction;
-import com.caravel.adrollup.store.dictionary.Dictionary;
-import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.StoreDictionary;
+import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.GroupDictionary;
 import com.caravel.adrollup.store.rollup.LongTermRollup;
 import com.caravel.adrollup.store.rollup.Rollup;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,14 +38,19 @@ public final class RollupDigester {
 
   private final List<DimensionGroup> rawOnlyGroups;
 
-private RollupDigester(Schema schema) { rawOnlyGroups = LongTermRollup.listRawOnlyGroups(schema); }
+  private RollupDigester(Schema schema) {
+    rawOnlyGroups = LongTermRollup.listRawOnlyGroups(schema);
+  }
 
   /**
-   * Returns the digest of the partitions of one day, or null once isCurrent returns false. Raw
-   * rows count with the declared dimensions that schema keeps. Blocks.
+   * Returns the digest of the partitions of one day, or null once isCurrent returns false. Raw rows
+   * count with the declared dimensions that schema keeps. Blocks.
    */
   public static @Nullable Long computeDigest(
-      List<Partition> partitions, Schema schema, Set<Long> excludedAdvertisers, BooleanSupplier isCurrent) {
+      List<Partition> partitions,
+      Schema schema,
+      Set<Long> excludedAdvertisers,
+      BooleanSupplier isCurrent) {
     RollupDigester digester = new RollupDigester(schema);
     long digest = 0;
     for (Partition partition : partitions) {
@@ -75,7 +80,8 @@ private RollupDigester(Schema schema) { rawOnlyGroups = LongTermRollup.listRawOn
     }
     for (DimensionGroup group : partition.getDeclaredGroups()) {
       if (partition.hasExpired() || !rawOnlyGroups.contains(group)) {
-        for (Scan scan : listScans(partition, sectionId, advertiser, LongTermRollup.DECLARED, group)) {
+        for (Scan scan :
+            listScans(partition, sectionId, advertiser, LongTermRollup.DECLARED, group)) {
           sum += sumScan(scan, LongTermRollup.DECLARED, group, measures);
         }
       }
@@ -84,7 +90,11 @@ private RollupDigester(Schema schema) { rawOnlyGroups = LongTermRollup.listRawOn
   }
 
   private List<Scan> listScans(
-      Partition partition, int sectionId, long advertiser, LongTermRollup grouping, @Nullable DimensionGroup declared) {
+      Partition partition,
+      int sectionId,
+      long advertiser,
+      LongTermRollup grouping,
+      @Nullable DimensionGroup declared) {
     List<Scan> scans = new ArrayList<>();
     long startMs = partition.getDayStartMs();
     for (Segment segment : partition.segments()) {
@@ -95,7 +105,9 @@ private RollupDigester(Schema schema) { rawOnlyGroups = LongTermRollup.listRawOn
       int mask = grouping.dimensionMask();
       Rollup rollup =
           Rollup.findSmallest(
-              declared == null ? partition.findRollups(buffers, sectionId, advertiser, mask) : partition.findDeclaredRollups(declared, buffers, sectionId, advertiser),
+              declared == null
+                  ? partition.findRollups(buffers, sectionId, advertiser, mask)
+                  : partition.findDeclaredRollups(declared, buffers, sectionId, advertiser),
               mask,
               Grain.QUARTER_HOUR,
               grouping.grain());
@@ -106,12 +118,18 @@ private RollupDigester(Schema schema) { rawOnlyGroups = LongTermRollup.listRawOn
     return scans;
   }
 
-  private long sumScan(Scan scan, LongTermRollup grouping, @Nullable DimensionGroup declared, Set<Measure> measures) {
+  private long sumScan(
+      Scan scan,
+      LongTermRollup grouping,
+      @Nullable DimensionGroup declared,
+      Set<Measure> measures) {
     long sum = 0;
     for (int startRow = 0, rowCount; startRow < scan.getRowCount(); startRow += rowCount) {
       rowCount = Math.min(scan.countBatchRows(buffers, startRow), scan.getRowCount() - startRow);
       hashKeys(scan, grouping, startRow, rowCount);
-if (declared != null) { hashDeclaredValues(scan, declared, startRow, rowCount); }
+      if (declared != null) {
+        hashDeclaredValues(scan, declared, startRow, rowCount);
+      }
       for (Measure measure : measures) {
         long measureHash =
             measure.isDeclared()
@@ -124,7 +142,9 @@ if (declared != null) { hashDeclaredValues(scan, declared, startRow, rowCount); 
         scan.readMeasure(buffers, measure, startRow, rowCount, values);
         for (int row = 0; row < rowCount; row++) {
           // A default adds nothing, because a partition without other values lacks the dimension.
-          if (declared == null || codes[row] != 0) { sum += (RowBuffer.mixHash(keyHashes[row], measureHash) | 1) * values[row]; }
+          if (declared == null || codes[row] != 0) {
+            sum += (RowBuffer.mixHash(keyHashes[row], measureHash) | 1) * values[row];
+          }
         }
       }
     }
@@ -156,7 +176,9 @@ if (declared != null) { hashDeclaredValues(scan, declared, startRow, rowCount); 
     scan.readTupleCodes(buffers, group, startRow, rowCount, codes);
     IntToLongFunction hashes = ((Dictionary) scan.getDictionary()).getGroup(group).getTupleHashes();
     for (int row = 0; row < rowCount; row++) {
-      keyHashes[row] = RowBuffer.mixHash(RowBuffer.mixHash(keyHashes[row], group.getIndex()), hashes.applyAsLong(codes[row]));
+      keyHashes[row] =
+          RowBuffer.mixHash(
+              RowBuffer.mixHash(keyHashes[row], group.getIndex()), hashes.applyAsLong(codes[row]));
     }
   }
 

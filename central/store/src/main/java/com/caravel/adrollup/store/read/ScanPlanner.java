@@ -1,8 +1,8 @@
 package com.caravel.adrollup.store.read;
 
-import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
@@ -41,7 +41,8 @@ final class ScanPlanner {
   /** False if only raw rows have the detail that the request needs. */
   private final boolean mayReadSums;
 
-  private final boolean readsDeclaredDimensions;private final List<Dimension> declaredDimensions;
+  private final boolean readsDeclaredDimensions;
+  private final List<Dimension> declaredDimensions;
 
   private final Function<StoreDictionary, Optional<Translation>> translations;
   private final ReadBuffers buffers = new ReadBuffers();
@@ -55,7 +56,8 @@ final class ScanPlanner {
     this.retention = retention;
     this.request = request;
     mayReadSums = request.detail() != ScanRequest.Detail.EVENTS;
-    declaredDimensions = request.listDeclaredDimensions();readsDeclaredDimensions = !declaredDimensions.isEmpty();
+    declaredDimensions = request.listDeclaredDimensions();
+    readsDeclaredDimensions = !declaredDimensions.isEmpty();
     mayMixTypes = request.detail() == ScanRequest.Detail.SUMS;
     dimensionMask =
         DimensionMask.createMask(request.dimensions())
@@ -113,7 +115,8 @@ final class ScanPlanner {
 
   /** Refuses a day before the raw floor that long-term rollups cannot answer in any zone. */
   private void checkLongTermCover(CellCover cover) {
-    int grainMask = mayMixTypes ? LongTermRollup.findGrains(dimensionMask, declaredDimensions.size()) : 0;
+    int grainMask =
+        mayMixTypes ? LongTermRollup.findGrains(dimensionMask, declaredDimensions.size()) : 0;
     if (cover.getRanges(grainMask, cover.findFirstCutQuarter()).stream()
         .anyMatch(range -> range.grain() == null)) {
       throw createRawExpiredError();
@@ -182,7 +185,9 @@ final class ScanPlanner {
   }
 
   private void addSection(Partition partition, DayPlanners day, int sectionId, long advertiser) {
-    if (partition.rollups() instanceof RollupFile && mayMixTypes && (!readsDeclaredDimensions || partition.hasExpired())) {
+    if (partition.rollups() instanceof RollupFile
+        && mayMixTypes
+        && (!readsDeclaredDimensions || partition.hasExpired())) {
       addRollups(partition, day.cover(), sectionId, advertiser);
       return;
     }
@@ -211,7 +216,10 @@ final class ScanPlanner {
   }
 
   private void addRollups(Partition partition, CellCover cover, int sectionId, long advertiser) {
-    List<Rollup> rollups = readsDeclaredDimensions ? findDeclaredRollups(partition, sectionId, advertiser) : partition.findRollups(buffers, sectionId, advertiser, dimensionMask);
+    List<Rollup> rollups =
+        readsDeclaredDimensions
+            ? findDeclaredRollups(partition, sectionId, advertiser)
+            : partition.findRollups(buffers, sectionId, advertiser, dimensionMask);
     int midnightQuarter =
         rollups.stream().mapToInt(rollup -> rollup.cells().midnightQuarter()).max().orElse(0);
     for (CellCover.CellRange range : cover.getRanges(selectGrains(rollups), midnightQuarter)) {
@@ -233,7 +241,8 @@ final class ScanPlanner {
 
   private List<Rollup> findDeclaredRollups(Partition partition, int sectionId, long advertiser) {
     DimensionGroup group = declaredDimensions.getFirst().getGroup();
-    if (LongTermRollup.findGrains(dimensionMask, declaredDimensions.size()) == 0 || partition.listDroppedGroups().contains(group)) {
+    if (LongTermRollup.findGrains(dimensionMask, declaredDimensions.size()) == 0
+        || partition.listDroppedGroups().contains(group)) {
       throw createRawExpiredError();
     }
     return partition.findDeclaredRollups(group, buffers, sectionId, advertiser);

@@ -88,7 +88,8 @@ final class CellAggregator {
     for (int start = startRow; start < endRow && groupCount <= maxGroupCount; start += BATCH_ROWS) {
       int count = Math.min(BATCH_ROWS, endRow - start);
       for (DimensionGroup group : key.getGroups()) {
-        scan.readTupleCodes(buffers, group, start, count, batchCodes[GroupingKey.getCodeIndex(group)]);
+        scan.readTupleCodes(
+            buffers, group, start, count, batchCodes[GroupingKey.getCodeIndex(group)]);
       }
       key.computeKeys(batchCodes, count, batchInts, batchLongs);
       assignGroups(count);
@@ -111,7 +112,8 @@ final class CellAggregator {
    * Appends one row per group to table. Rows get adTupleCode unless the key has an AD dimension.
    */
   void writeGroups(long cellStartMs, int adTupleCode, TableWriter table) throws IOException {
-    List<DimensionGroup> keyGroups = Objects.requireNonNull(groupingKey).getGroups();DimensionGroup declared = groupingKey.getDeclaredGroup();
+    List<DimensionGroup> keyGroups = Objects.requireNonNull(groupingKey).getGroups();
+    DimensionGroup declared = groupingKey.getDeclaredGroup();
     for (int firstGroup = 0; firstGroup < groupCount; ) {
       int start = table.getPendingRowCount();
       int count = Math.min(groupCount - firstGroup, table.getFreeRowCount());
@@ -130,7 +132,7 @@ final class CellAggregator {
       }
       for (int measure = 0; measure < measures.size(); measure++) {
         int shift = declared != null && measure >= BUILT_IN_MEASURES.size() ? 1 : 0;
-long[] column = table.getColumn(Columns.COST + measure + shift);
+        long[] column = table.getColumn(Columns.COST + measure + shift);
         for (int index = 0; index < count; index++) {
           column[start + index] =
               groups[(firstGroup + index) * groupWordCount + FIRST_SUM_WORD + measure];
@@ -141,11 +143,14 @@ long[] column = table.getColumn(Columns.COST + measure + shift);
     }
   }
 
-  private void copyCodes(DimensionGroup group, int firstGroup, int count, long[] column, int start) {
+  private void copyCodes(
+      DimensionGroup group, int firstGroup, int count, long[] column, int start) {
     int codeIndex = GroupingKey.getCodeIndex(group);
     for (int index = 0; index < count; index++) {
       column[start + index] =
-          (int) (groups[(firstGroup + index) * groupWordCount + FIRST_CODE_WORD + codeIndex / 2] >>> (codeIndex % 2 * Integer.SIZE));
+          (int)
+              (groups[(firstGroup + index) * groupWordCount + FIRST_CODE_WORD + codeIndex / 2]
+                  >>> (codeIndex % 2 * Integer.SIZE));
     }
   }
 

@@ -18,10 +18,11 @@ final class GroupingKey {
   private final List<Digit> digits = new ArrayList<>();
   private final List<DimensionGroup> groups;
   private final int dimensionMask;
- private final @Nullable DimensionGroup declaredGroup;
+  private final @Nullable DimensionGroup declaredGroup;
 
   /** Throws ArithmeticException if the keys do not fit in 63 bits. */
-  GroupingKey(Dictionary dictionary, int dimensionMask, @Nullable DimensionGroup declaredGroup) { this.declaredGroup = declaredGroup;
+  GroupingKey(Dictionary dictionary, int dimensionMask, @Nullable DimensionGroup declaredGroup) {
+    this.declaredGroup = declaredGroup;
     this.dictionary = dictionary;
     this.dimensionMask = dimensionMask;
     for (DimensionGroup group : DimensionGroup.ALL) {
@@ -34,8 +35,10 @@ final class GroupingKey {
         }
       }
     }
-    if (declaredGroup != null) { digits.add(new Digit(declaredGroup, null, dictionary.getTupleCount(declaredGroup))); }
-var _ = digits.stream().mapToLong(Digit::radix).reduce(1, Math::multiplyExact);
+    if (declaredGroup != null) {
+      digits.add(new Digit(declaredGroup, null, dictionary.getTupleCount(declaredGroup)));
+    }
+    var _ = digits.stream().mapToLong(Digit::radix).reduce(1, Math::multiplyExact);
     groups = digits.stream().map(Digit::group).distinct().toList();
   }
 

@@ -1,10 +1,10 @@
 package com.caravel.adrollup.store.rollup;
 
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.schema.DeclaredField;
 import com.caravel.adrollup.model.schema.FieldKind;
 import com.caravel.adrollup.model.schema.Schema;
-import com.caravel.adrollup.model.event.Dimension;
-import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.row.DimensionMask;
 import java.util.List;
@@ -41,10 +41,13 @@ public record LongTermRollup(int dimensionMask, Grain grain) {
    * with declaredCount declared ones.
    */
   public static int findGrains(int requiredMask, int declaredCount) {
-    return (declaredCount == 0 ? ALL : declaredCount == 1 ? List.of(DECLARED) : List.<LongTermRollup>of()).stream()
-        .filter(rollup -> DimensionMask.containsAll(rollup.dimensionMask, requiredMask))
-        .mapToInt(rollup -> 1 << rollup.grain.getIndex())
-        .reduce(0, (first, second) -> first | second);
+    return (declaredCount == 0
+            ? ALL
+            : declaredCount == 1 ? List.of(DECLARED) : List.<LongTermRollup>of())
+        .stream()
+            .filter(rollup -> DimensionMask.containsAll(rollup.dimensionMask, requiredMask))
+            .mapToInt(rollup -> 1 << rollup.grain.getIndex())
+            .reduce(0, (first, second) -> first | second);
   }
 
   private static LongTermRollup create(List<Dimension> dimensions, Grain grain) {

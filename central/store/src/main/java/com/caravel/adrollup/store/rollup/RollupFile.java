@@ -53,7 +53,13 @@ public final class RollupFile implements SummaryFile {
    * @param droppedGroups the declared dimensions whose values are lost. The rows had only defaults
    *     in any other.
    */
-  record Metadata(TableLocation directory, long minTimeMs, long maxTimeMs, ColumnList declared, List<DeclaredDirectory> declaredDirectories, List<DimensionGroup> droppedGroups) {
+  record Metadata(
+      TableLocation directory,
+      long minTimeMs,
+      long maxTimeMs,
+      ColumnList declared,
+      List<DeclaredDirectory> declaredDirectories,
+      List<DimensionGroup> droppedGroups) {
     Metadata {
       declared = Objects.requireNonNullElse(declared, ColumnList.EMPTY);
       declaredDirectories = Objects.requireNonNullElse(declaredDirectories, List.of());
@@ -99,7 +105,8 @@ public final class RollupFile implements SummaryFile {
   }
 
   /** Returns a scan of a whole rollup table. */
-  private TableScan createScan(Table table, ColumnList declared, int sectionId, long advertiser, CellGrid cells) {
+  private TableScan createScan(
+      Table table, ColumnList declared, int sectionId, long advertiser, CellGrid cells) {
     return new TableScan(
         new EventTable(
             table,
@@ -107,7 +114,8 @@ public final class RollupFile implements SummaryFile {
             true,
             cells.getCellStart(getMinTimeMs()),
             cells.getCellStart(getMaxTimeMs()),
-            declared), advertiser,
+            declared),
+        advertiser,
         Sections.isRetraction(sectionId),
         0,
         table.getRowCount());
@@ -161,7 +169,8 @@ public final class RollupFile implements SummaryFile {
   /** Returns the rollups of a section of advertiser that have all dimensions of requiredMask. */
   public List<Rollup> findRollups(
       ReadBuffers buffers, int sectionId, long advertiser, int requiredMask) {
-    return findRollups(directory, metadata.declared(), buffers, sectionId, advertiser, requiredMask);
+    return findRollups(
+        directory, metadata.declared(), buffers, sectionId, advertiser, requiredMask);
   }
 
   /**
@@ -178,13 +187,23 @@ public final class RollupFile implements SummaryFile {
     return index < 0
         ? findRollups(buffers, sectionId, advertiser, requiredMask)
         : findRollups(
-            Table.openDirectory(file.getSource(), metadata.declaredDirectories().get(index).location()),
-            new ColumnList(common.firstColumn(), List.of(group), common.measures(), common.typeMask()),
-            buffers, sectionId, advertiser, requiredMask);
+            Table.openDirectory(
+                file.getSource(), metadata.declaredDirectories().get(index).location()),
+            new ColumnList(
+                common.firstColumn(), List.of(group), common.measures(), common.typeMask()),
+            buffers,
+            sectionId,
+            advertiser,
+            requiredMask);
   }
 
   private List<Rollup> findRollups(
-      Table directory, ColumnList declared, ReadBuffers buffers, int sectionId, long advertiser, int requiredMask) {
+      Table directory,
+      ColumnList declared,
+      ReadBuffers buffers,
+      int sectionId,
+      long advertiser,
+      int requiredMask) {
     List<Rollup> rollups = new ArrayList<>();
     int entryCount = directory.getRowCount();
     for (int entry = directory.findRow(buffers, 0, entryCount, (long) sectionId << SECTION_SHIFT);
@@ -204,7 +223,12 @@ public final class RollupFile implements SummaryFile {
             new Rollup(
                 dimensionMask,
                 cells,
-                createScan(openTable(directory, declared, buffers, entry), declared, sectionId, advertiser, cells)));
+                createScan(
+                    openTable(directory, declared, buffers, entry),
+                    declared,
+                    sectionId,
+                    advertiser,
+                    cells)));
       }
     }
     return rollups;

@@ -11,4 +11,6 @@ import java.util.function.Function;
  * @param declaredRollups gives the rollups that have a declared group
  */
 public record RollupInput(
-    List<TableScan> rawScans, List<Rollup> rollups, Function<DimensionGroup, List<Rollup>> declaredRollups) {}
+    List<TableScan> rawScans,
+    List<Rollup> rollups,
+    Function<DimensionGroup, List<Rollup>> declaredRollups) {}

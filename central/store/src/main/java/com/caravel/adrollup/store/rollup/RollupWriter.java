@@ -1,8 +1,5 @@
 package com.caravel.adrollup.store.rollup;
 
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
-import java.util.Map;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.Grain;
@@ -23,6 +20,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link RollupFile} of {@link LongTermRollup}s. Not thread-safe. */
 public final class RollupWriter implements Closeable {
@@ -44,10 +44,13 @@ public final class RollupWriter implements Closeable {
   private final DataFileWriter file;
   private final ReadBuffers buffers;
   private final List<Measure> declaredMeasures;
-  private final TableWriter builtInTable;private final TableWriter declaredTable;private final List<DimensionGroup> droppedGroups;
+  private final TableWriter builtInTable;
+  private final TableWriter declaredTable;
+  private final List<DimensionGroup> droppedGroups;
   private final CellAggregator aggregator;
 
-  private final List<long[]> directoryEntries = new ArrayList<>();private final Map<DimensionGroup, List<long[]>> declaredEntries = new TreeMap<>();
+  private final List<long[]> directoryEntries = new ArrayList<>();
+  private final Map<DimensionGroup, List<long[]>> declaredEntries = new TreeMap<>();
 
   /**
    * Starts a file for rows with times in [minTimeMs, maxTimeMs]. One time cell may take
@@ -60,7 +63,10 @@ public final class RollupWriter implements Closeable {
   public RollupWriter(
       StoreDirectory directory,
       Dictionary dictionary,
-      Collection<Measure> measures, Collection<DimensionGroup> groups, Collection<DimensionGroup> rawOnlyGroups, long minTimeMs,
+      Collection<Measure> measures,
+      Collection<DimensionGroup> groups,
+      Collection<DimensionGroup> rawOnlyGroups,
+      long minTimeMs,
       long maxTimeMs,
       long memoryBytes)
       throws IOException {
@@ -76,7 +82,9 @@ public final class RollupWriter implements Closeable {
     builtInTable = new TableWriter(columnCount, Integer.MAX_VALUE);
     declaredTable = new TableWriter(columnCount + 1, Integer.MAX_VALUE);
     droppedGroups = groups.stream().filter(rawOnlyGroups::contains).distinct().sorted().toList();
-    groups.stream().filter(group -> !droppedGroups.contains(group)).forEach(group -> declaredEntries.put(group, new ArrayList<>()));
+    groups.stream()
+        .filter(group -> !droppedGroups.contains(group))
+        .forEach(group -> declaredEntries.put(group, new ArrayList<>()));
     aggregator = new CellAggregator(declaredMeasures);
     file = new DataFileWriter(directory, RollupFile.EXTENSION);
   }
@@ -105,33 +113,41 @@ public final class RollupWriter implements Closeable {
       writeRollup(sectionId, inputs, rollup, null, cutQuarter, directoryEntries);
     }
     for (var entry : declaredEntries.entrySet()) {
-      writeRollup(sectionId, inputs, LongTermRollup.DECLARED, entry.getKey(), cutQuarter, entry.getValue());
+      writeRollup(
+          sectionId, inputs, LongTermRollup.DECLARED, entry.getKey(), cutQuarter, entry.getValue());
     }
   }
 
   /** Writes a rollup, also by group unless that is null, and adds it to entries. */
-  private void writeRollup(int sectionId, List<RollupInput> inputs, LongTermRollup rollup, @Nullable DimensionGroup group, int cutQuarter, List<long[]> entries) throws IOException {
-      CellGrid grid = new CellGrid(rollup.grain(), cutQuarter);
-      List<TableScan> sources = selectSources(inputs, rollup.dimensionMask(), group, grid);
-      if (sources.isEmpty()) {
-        return;
-      }
-      GroupingKey key = new GroupingKey(dictionary, rollup.dimensionMask(), group);
-      TableLocation location;
-      try {
-        location =
-            writeUnboundedTable(
-                sources,
-                key,
-                grid,
-                Table.BLOCK_ROW_COUNT,
-                memoryBytes
-                    / (BYTES_PER_CELL_GROUP + BYTES_PER_DECLARED_SUM * declaredMeasures.size()));
-      } catch (ArithmeticException e) {
-        // One row per source row cannot overflow.
-        location = writeUnboundedTable(sources, key, grid, 1, 0);
-      }
-      entries.add(RollupFile.createDirectoryEntry(sectionId, key, grid, location.offset(), location));
+  private void writeRollup(
+      int sectionId,
+      List<RollupInput> inputs,
+      LongTermRollup rollup,
+      @Nullable DimensionGroup group,
+      int cutQuarter,
+      List<long[]> entries)
+      throws IOException {
+    CellGrid grid = new CellGrid(rollup.grain(), cutQuarter);
+    List<TableScan> sources = selectSources(inputs, rollup.dimensionMask(), group, grid);
+    if (sources.isEmpty()) {
+      return;
+    }
+    GroupingKey key = new GroupingKey(dictionary, rollup.dimensionMask(), group);
+    TableLocation location;
+    try {
+      location =
+          writeUnboundedTable(
+              sources,
+              key,
+              grid,
+              Table.BLOCK_ROW_COUNT,
+              memoryBytes
+                  / (BYTES_PER_CELL_GROUP + BYTES_PER_DECLARED_SUM * declaredMeasures.size()));
+    } catch (ArithmeticException e) {
+      // One row per source row cannot overflow.
+      location = writeUnboundedTable(sources, key, grid, 1, 0);
+    }
+    entries.add(RollupFile.createDirectoryEntry(sectionId, key, grid, location.offset(), location));
   }
 
   /** Completes, syncs and opens the file. */
@@ -139,7 +155,8 @@ public final class RollupWriter implements Closeable {
     TableLocation location = writeDirectory(directoryEntries);
     List<RollupFile.DeclaredDirectory> declaredDirectories = new ArrayList<>();
     for (var entry : declaredEntries.entrySet()) {
-      declaredDirectories.add(new RollupFile.DeclaredDirectory(entry.getKey(), writeDirectory(entry.getValue())));
+      declaredDirectories.add(
+          new RollupFile.DeclaredDirectory(entry.getKey(), writeDirectory(entry.getValue())));
     }
     int typeMask =
         declaredMeasures.stream()
@@ -151,7 +168,8 @@ public final class RollupWriter implements Closeable {
     return RollupFile.open(
         directory,
         file.finishFile(
-            new RollupFile.Metadata(location, minTimeMs, maxTimeMs, declared, declaredDirectories, droppedGroups),
+            new RollupFile.Metadata(
+                location, minTimeMs, maxTimeMs, declared, declaredDirectories, droppedGroups),
             DataFile.MAX_FORMAT_VERSION),
         dictionary);
   }
@@ -175,7 +193,8 @@ public final class RollupWriter implements Closeable {
       throws IOException {
 
     int adTupleCode = readAdTupleCode(sources);
-    TableWriter table = key.getDeclaredGroup() == null ? builtInTable : declaredTable;table.startTable(file);
+    TableWriter table = key.getDeclaredGroup() == null ? builtInTable : declaredTable;
+    table.startTable(file);
     for (CellCursor cells = new CellCursor(buffers, sources, grid); cells.advanceCell(); ) {
       aggregator.startCell(key, maxGroupCount);
       for (TableScan rows : cells.getCellRows()) {
@@ -205,7 +224,8 @@ public final class RollupWriter implements Closeable {
     List<TableScan> sources = new ArrayList<>();
     for (RollupInput input : inputs) {
       List<Rollup> usable =
-          (group == null ? input.rollups() : input.declaredRollups().apply(group)).stream().filter(rollup -> rollup.cells().refinesGrid(grid)).toList();
+          (group == null ? input.rollups() : input.declaredRollups().apply(group))
+              .stream().filter(rollup -> rollup.cells().refinesGrid(grid)).toList();
       Rollup rollup = Rollup.findSmallest(usable, dimensionMask, Grain.QUARTER_HOUR, grid.grain());
       sources.addAll(rollup == null ? input.rawScans() : List.of(rollup.rows()));
     }

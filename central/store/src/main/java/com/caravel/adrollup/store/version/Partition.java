@@ -1,6 +1,5 @@
 package com.caravel.adrollup.store.version;
 
-import com.caravel.adrollup.store.rollup.LongTermRollup;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.Grain;
@@ -8,6 +7,7 @@ import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.rollup.LongTermRollup;
 import com.caravel.adrollup.store.rollup.Rollup;
 import com.caravel.adrollup.store.rollup.RollupFile;
 import com.caravel.adrollup.store.row.Sections;
@@ -155,9 +155,12 @@ public record Partition(
   }
 
   /** Returns the long-term rollups of a section by a declared group that is not dropped. */
-  public List<Rollup> findDeclaredRollups(DimensionGroup group, ReadBuffers buffers, int sectionId, long advertiser) {
+  public List<Rollup> findDeclaredRollups(
+      DimensionGroup group, ReadBuffers buffers, int sectionId, long advertiser) {
     return hasExpired()
-        ? getLongTermRollups().findDeclaredRollups(group, buffers, sectionId, advertiser, LongTermRollup.DECLARED.dimensionMask())
+        ? getLongTermRollups()
+            .findDeclaredRollups(
+                group, buffers, sectionId, advertiser, LongTermRollup.DECLARED.dimensionMask())
         : List.of();
   }
 

@@ -8,6 +8,7 @@ import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 
 /**
  * The disk and wire format of an {@link EventBatch}. Thread-safe. Integers are big-endian.
@@ -37,7 +38,7 @@ public final class BatchCodec {
   /** The limit of {@link EventBatch#estimateHeapBytes} for a batch that is encoded. */
   public static final int MAX_BATCH_BYTES = 256 << 20;
 
-  /** The Content-Type of a request whose body is one batch with {@link BatchCompression#NONE}. */
+  /** The Content-Type of a request whose body is one {@link NamedBatch}. */
   public static final String MEDIA_TYPE = "application/vnd.adrollup.batch";
 
   private static final int MAGIC = 0x41524542;
@@ -47,6 +48,9 @@ public final class BatchCodec {
 
   /** A code takes four bytes once decoded, but usually one or two in the body. */
   private static final int DECLARED_EXPANSION = 3;
+
+  /** Added to the version of a {@link NamedBatch}. */
+  private static final int NAMED_FLAG = 64;
 
   private static final int TRAILER_BYTES = Long.BYTES;
   private static final int CHECKSUM_OFFSET = 4;
@@ -179,6 +183,35 @@ public final class BatchCodec {
     byte expectedCode = BatchCompression.NONE.getCode();
     checkRange("compression", encoded.slice().get(COMPRESSION_OFFSET), expectedCode, expectedCode);
     return decode(encoded);
+  }
+
+  /** The parts of a {@link NamedBatch}. */
+  record NamedParts(ByteBuffer batch, String names) {}
+
+  static ByteBuffer appendNames(ByteBuffer encoded, byte[] names) {
+    ByteBuffer output = ByteBuffer.allocate(encoded.remaining() + names.length + Integer.BYTES);
+    output.put(encoded.slice()).put(names).putInt(names.length).flip();
+    output.put(VERSION_OFFSET, (byte) (output.get(VERSION_OFFSET) | NAMED_FLAG));
+    return output.putInt(CHECKSUM_OFFSET, computeChecksum(output));
+  }
+
+  static NamedParts splitNames(ByteBuffer encoded) {
+    var _ = readRowCount(encoded);
+    ByteBuffer input = encoded.slice();
+    int version = input.get(VERSION_OFFSET) - NAMED_FLAG;
+    if (version < BASE_VERSION || version > DECLARED_VERSION) {
+      return new NamedParts(encoded, "");
+    }
+    verifyChecksum(input);
+    int namesEnd = input.limit() - Integer.BYTES;
+    byte[] names =
+        new byte[checkRange("namesLength", input.getInt(namesEnd), 0, namesEnd - HEADER_BYTES)];
+    input.get(namesEnd - names.length, names);
+    ByteBuffer batch = ByteBuffer.allocate(namesEnd - names.length);
+    batch.put(0, input, 0, batch.limit()).put(VERSION_OFFSET, (byte) version);
+    return new NamedParts(
+        batch.putInt(CHECKSUM_OFFSET, computeChecksum(batch)),
+        new String(names, StandardCharsets.US_ASCII));
   }
 
   /** Returns the compression of a valid batch. */

@@ -54,6 +54,18 @@ final class BatchColumns {
 
   /** Returns columns of rowCapacity rows that start with a copy of the first rowCount rows. */
   BatchColumns copyRows(int rowCount, int rowCapacity) {
+    BatchColumns copy = copyBuiltInColumns(rowCount, rowCapacity);
+    for (DimensionGroup group : getDeclaredColumns().listGroups()) {
+      System.arraycopy(codesByGroup[group.getIndex()], 0, copy.requireCodes(group), 0, rowCount);
+    }
+    for (Measure amount : getDeclaredColumns().listAmounts()) {
+      System.arraycopy(requireAmounts(amount), 0, copy.requireAmounts(amount), 0, rowCount);
+    }
+    return copy;
+  }
+
+  /** Works like {@link #copyRows}, but leaves out the declared dimensions and amounts. */
+  BatchColumns copyBuiltInColumns(int rowCount, int rowCapacity) {
     BatchColumns copy = new BatchColumns(rowCapacity);
     System.arraycopy(eventTimesMs, 0, copy.eventTimesMs, 0, rowCount);
     System.arraycopy(typeCodes, 0, copy.typeCodes, 0, rowCount);
@@ -61,13 +73,10 @@ final class BatchColumns {
     System.arraycopy(revenueMicros, 0, copy.revenueMicros, 0, rowCount);
     System.arraycopy(revisions, 0, copy.revisions, 0, rowCount);
     System.arraycopy(voidFlags, 0, copy.voidFlags, 0, rowCount);
-    for (DimensionGroup group :
-        DimensionGroup.listWithDeclared(getDeclaredColumns().groupCount())) {
+    for (DimensionGroup group : DimensionGroup.ALL) {
       System.arraycopy(codesByGroup[group.getIndex()], 0, copy.requireCodes(group), 0, rowCount);
     }
-    for (Measure amount : getDeclaredColumns().listAmounts()) {
-      System.arraycopy(requireAmounts(amount), 0, copy.requireAmounts(amount), 0, rowCount);
-    }
+
     System.arraycopy(idOffsets, 0, copy.idOffsets, 0, rowCount + 1);
     copy.idBytes = Arrays.copyOf(idBytes, idOffsets[rowCount]);
     System.arraycopy(savedTimesMs, 0, copy.savedTimesMs, 0, rowCount);

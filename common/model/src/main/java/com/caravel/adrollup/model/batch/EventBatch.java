@@ -42,6 +42,10 @@ public final class EventBatch {
     return builder.build();
   }
 
+  BatchColumns getColumns() {
+    return columns;
+  }
+
   public int getRowCount() {
     return rowCount;
   }

@@ -9,12 +9,16 @@ import com.caravel.adrollup.ingest.EncodedBatch;
 import com.caravel.adrollup.ingest.EventRules;
 import com.caravel.adrollup.ingest.IngestParser;
 import com.caravel.adrollup.ingest.IngestRequest;
+import com.caravel.adrollup.ingest.InputSchema;
 import com.caravel.adrollup.ingest.ReadOptions;
 import com.caravel.adrollup.model.batch.BatchCodec;
-import com.caravel.adrollup.model.batch.BatchCompression;
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.batch.NamedBatch;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.workload.DeliveryPlan;
+import com.caravel.adrollup.workload.WideSchema;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -244,12 +248,23 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
   private static List<byte[]> encodeColumns(byte[] ndjson) throws IOException {
     IngestRequest request =
         IngestRequest.fromHeaders(
-            NDJSON_TYPE, null, ReadOptions.DEFAULTS, EventRules.UNRESTRICTED, Settings.DEFAULTS);
+            NDJSON_TYPE,
+            null,
+            ReadOptions.fromParameters(_ -> null, InputSchema.of(WideSchema.SCHEMA)),
+            EventRules.UNRESTRICTED,
+            Settings.DEFAULTS);
     List<byte[]> bodies = new ArrayList<>();
     for (EncodedBatch batch :
         IngestParser.parse(new ByteArrayInputStream(ndjson), request).batches()) {
+      EventBatch rows = BatchCodec.decode(batch.bytes());
+      Schema schema = rows.getDeclaredColumns().isEmpty() ? Schema.BUILT_IN : WideSchema.SCHEMA;
       ByteBuffer encoded =
-          BatchCodec.encode(BatchCodec.decode(batch.bytes()), BatchCompression.NONE);
+          new NamedBatch(
+                  rows,
+                  schema.fields().stream()
+                      .flatMap(field -> NamedBatch.Field.fromDeclaration(field).stream())
+                      .toList())
+              .encode();
       bodies.add(new byte[encoded.remaining()]);
       encoded.get(bodies.getLast());
     }
