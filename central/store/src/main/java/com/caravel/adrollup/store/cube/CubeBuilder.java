@@ -290,7 +290,12 @@ final class CubeBuilder implements Closeable {
         DimensionGroup.ALL,
         group ->
             axes[group.getIndex()] =
-                new LevelCodes(dictionary, group.getIndex(), usedTuples[group.getIndex()], arena));
+                new LevelCodes(
+                    dictionary,
+                    group.getIndex(),
+                    usedTuples[group.getIndex()],
+                    /* sortsValues= */ !isProvisional,
+                    arena));
     return List.of(axes);
   }
 

@@ -18,10 +18,13 @@ import com.caravel.adrollup.store.segment.SummaryFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +82,7 @@ public final class CubeFile implements SummaryFile {
   private final StoreDictionary dictionary;
   private final Table directory;
   private final TreeFile trees;
+  private final boolean isOrdered;
   private final Level[][] levels = new Level[DimensionGroup.COUNT][];
 
   /** Set in the view of a {@link DeclaredAxis}. */
@@ -104,7 +108,7 @@ public final class CubeFile implements SummaryFile {
             Objects.requireNonNullElse(metadata.amounts(), TreeFile.BUILT_IN_AMOUNTS));
     dictionary = translation == null ? stored : translation.getTarget();
     directory = Table.openDirectory(file.getSource(), metadata.directory());
-    boolean isOrdered = translation == null ? stored.isOrdered() : translation.isOrdered();
+    isOrdered = translation == null ? stored.isOrdered() : translation.isOrdered();
     for (DimensionGroup group : DimensionGroup.ALL) {
       int axis = group.getIndex();
       List<TableLocation> locations = metadata.levels().get(axis);
@@ -124,6 +128,7 @@ public final class CubeFile implements SummaryFile {
     file = whole.file;
     metadata = whole.metadata;
     trees = whole.trees;
+    isOrdered = whole.isOrdered;
     dictionary = whole.dictionary;
     declaredGroup = axis.group();
     directory = Table.openDirectory(file.getSource(), axis.directory());
@@ -155,6 +160,11 @@ public final class CubeFile implements SummaryFile {
   public SummaryFile reopen(StoreDirectory storeDirectory, Dictionary newDictionary)
       throws IOException {
     return open(storeDirectory, file.getEntry(), newDictionary);
+  }
+
+  /** Returns whether the dictionary's codes ascend with their values. */
+  boolean hasOrderedDictionary() {
+    return isOrdered;
   }
 
   /** Returns a view of this file, whose dictionary is stored, with translated tuple codes. */
@@ -230,6 +240,18 @@ public final class CubeFile implements SummaryFile {
         directory.getValue(buffers, 1, row),
         (int) directory.getValue(buffers, 2, row),
         directory.getValue(buffers, 3, row));
+  }
+
+  /** Returns a test for the ids of the sections that have tables, or must have them. */
+  public IntPredicate createSectionFilter() {
+    ReadBuffers buffers = new ReadBuffers();
+    Set<Integer> sectionIds = new HashSet<>();
+    for (CubeFile view : listViews()) {
+      for (int row = 0; row < view.directory.getRowCount(); row++) {
+        sectionIds.add((int) view.directory.getValue(buffers, Table.KEY_COLUMN, row));
+      }
+    }
+    return sectionId -> hasAllSections() || sectionIds.contains(sectionId);
   }
 
   /** Returns whether every section that reports count has tables, however small it is. */

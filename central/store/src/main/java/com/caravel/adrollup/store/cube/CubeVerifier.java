@@ -44,7 +44,10 @@ public record CubeVerifier(CubeFile cube) {
     }
   }
 
-  /** Checks that the codes of each level of group ascend with their values. */
+  /**
+   * Checks that the codes of each level of group ascend with their values. Plans rely on that only
+   * if the dictionary is ordered, and otherwise just on a level's tuples being distinct.
+   */
   public void verifyLevels(DimensionGroup group) {
     int axis = group.getIndex();
     for (CubeFile view : cube.listViews()) {
@@ -60,6 +63,10 @@ public record CubeVerifier(CubeFile cube) {
     for (int level = 0; level < Cuboid.countLevels(axis); level++) {
       List<Dimension> dimensions = Cuboid.listDimensions(axis, level);
       Level codes = cube.getLevel(axis, level);
+      if (!cube.hasOrderedDictionary()) {
+        verifyDistinctTuples(codes);
+        continue;
+      }
       // Consecutive batches share one code.
       for (int start = 0; start < codes.getCodeCount(); start += CODES_PER_BATCH - 1) {
         int[] tuples =
@@ -163,6 +170,17 @@ public record CubeVerifier(CubeFile cube) {
         maxCode = Math.max(maxCode, codes[row]);
       }
       checkCondition(maxCode <= leaf.getHigh(axis), "leaf bound");
+    }
+  }
+
+  private void verifyDistinctTuples(Level level) {
+    BitSet usedTuples = new BitSet();
+    for (int start = 0; start < level.getCodeCount(); start += CODES_PER_BATCH) {
+      for (int tuple :
+          level.readTuples(start, Math.min(level.getCodeCount(), start + CODES_PER_BATCH))) {
+        checkCondition(tuple >= 0 && !usedTuples.get(tuple), "list of tuples");
+        usedTuples.set(tuple);
+      }
     }
   }
 

@@ -51,8 +51,13 @@ final class LevelCodes {
 
   private record ForeignLevel(Level source, int toLevel) {}
 
-  /** Numbers usedTuples, which belong to the group of axis. Valid until arena is closed. */
-  LevelCodes(Dictionary dictionary, int axis, CodeSet usedTuples, SpillArena arena)
+  /**
+   * Numbers usedTuples, which belong to the group of axis. Valid until arena is closed.
+   *
+   * @param sortsValues if false, the dictionary's value codes give the order, and no value is read
+   */
+  LevelCodes(
+      Dictionary dictionary, int axis, CodeSet usedTuples, boolean sortsValues, SpillArena arena)
       throws IOException {
     this.arena = arena;
     this.usedTuples = usedTuples;
@@ -60,7 +65,7 @@ final class LevelCodes {
     int tupleCount = tuples.getLength();
     List<IntArray> valueRanks = new ArrayList<>();
     for (Dimension dimension : DimensionGroup.ALL.get(axis).getDimensions()) {
-      valueRanks.add(rankValues(dictionary, dimension, tuples));
+      valueRanks.add(rankValues(dictionary, dimension, tuples, sortsValues));
     }
     int levelCount = Cuboid.countLevels(axis);
     tuplesByLevel = new IntArray[levelCount];
@@ -210,9 +215,11 @@ final class LevelCodes {
   }
 
   /** Returns, for each of tuples, the rank of its value of dimension among those that are used. */
-  private IntArray rankValues(Dictionary dictionary, Dimension dimension, IntArray tuples)
+  private IntArray rankValues(
+      Dictionary dictionary, Dimension dimension, IntArray tuples, boolean sortsValues)
       throws IOException {
-    CodeMapping valueRanks = dictionary.findValueRanks(dimension, tuples.getLength());
+    CodeMapping valueRanks =
+        sortsValues ? dictionary.findValueRanks(dimension, tuples.getLength()) : null;
     IntArray result = arena.allocateArray(tuples.getLength());
     CodeSet usedCodes = new CodeSet(dictionary.getValueCount(dimension));
     transformBatches(
@@ -227,7 +234,7 @@ final class LevelCodes {
         });
     IntArray members = usedCodes.finishSet(arena);
     transformBatches(result, result, codes -> usedCodes.convertToIndexes(codes, codes.length));
-    if (valueRanks == null) {
+    if (sortsValues && valueRanks == null) {
       int[] order = sortValues(dictionary, dimension, members.copyRange(0, members.getLength()));
       int[] ranks = new int[order.length];
       for (int rank = 0; rank < order.length; rank++) {

@@ -8,6 +8,7 @@ import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.row.BodyHasher;
+import com.caravel.adrollup.store.row.IdentityHasher;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowCodec;
 import com.caravel.adrollup.store.row.Sections;
@@ -134,10 +135,15 @@ public final class PreparedChunk {
   }
 
   private void computeKeys() {
-    for (int row = 0; row < hashes.length; row++) {
+    int count = hashes.length;
+    System.arraycopy(advertisers, 0, hashes, 0, count);
+    IdentityHasher.hashRows(rows, hashes);
+    rows.readColumn(RowBuffer.TIME_WORD, sortKeys);
+    for (int row = 0; row < count; row++) {
+      sortKeys[row] = RowBuffer.createSortKey(sortKeys[row], hashes[row]);
+    }
+    for (int row = 0; row < count; row++) {
       sectionIds[row] = Sections.getSection(sectionIds[row], rows.isVoid(row));
-      hashes[row] = rows.computeIdentityHash(row, advertisers[row]);
-      sortKeys[row] = RowBuffer.createSortKey(rows.getTimeMs(row), hashes[row]);
     }
   }
 

@@ -116,10 +116,14 @@ public final class Memtable {
 
   /** Returns zeroed rows for a later {@link #addChunk}. Thread-safe. */
   public RowBuffer allocateRows(int rowIdWordCount, DeclaredColumns columns, int count) {
-    LongBuffer memory = arena.allocateWords(RowBuffer.countWords(rowIdWordCount, columns) * count);
+    LongBuffer memory =
+        arena.allocateWords(
+            RowBuffer.countWords(rowIdWordCount, columns) * RowBuffer.padCapacity(count));
     // A sequential pass brings the rows into the cache faster than the caller's scattered writes.
     Arrays.fill(memory.array(), memory.arrayOffset(), memory.arrayOffset() + memory.capacity(), 0);
-    return new RowBuffer(rowIdWordCount, columns, memory);
+    RowBuffer rows = new RowBuffer(rowIdWordCount, columns, memory);
+    rows.setRowCount(count);
+    return rows;
   }
 
   /** Records that later chunks have the types with bits in mask. Thread-safe. */

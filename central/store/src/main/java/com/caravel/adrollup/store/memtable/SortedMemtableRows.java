@@ -97,24 +97,10 @@ final class SortedMemtableRows implements SortedRows {
   @Override
   public void readRows(int startRow, int count, RowBuffer target) {
     target.setRowCount(count);
-    prefetchRows(startRow, count, target);
     for (int index = 0; index < count; index++) {
       int reference = references[startRow + index];
       target.setRows(
           index, Memtable.getChunk(chunks, reference), Memtable.getChunkRow(reference), 1);
-    }
-  }
-
-  /** Loads each cache line of each row, with overlapping cache misses. Overwrites scratch. */
-  private void prefetchRows(int startRow, int count, RowBuffer scratch) {
-    long sum = 0;
-    for (int row = startRow; row < startRow + count; row++) {
-      RowBuffer chunk = Memtable.getChunk(chunks, references[row]);
-      int chunkRow = Memtable.getChunkRow(references[row]);
-      sum += chunk.loadRow(chunkRow);
-    }
-    if (count > 0) {
-      scratch.setWord(0, 0, sum);
     }
   }
 }

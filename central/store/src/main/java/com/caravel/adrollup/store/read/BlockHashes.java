@@ -36,12 +36,10 @@ public final class BlockHashes implements RowHashes {
 
   private void readIdentities(RowBuffer rows, long advertiser) {
     rowCount = rows.getRowCount();
-    voidCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      timesMs[row] = rows.getTimeMs(row);
-      savedTimesMs[row] = rows.getSavedAtMs(row);
-      voidCount += rows.isVoid(row) ? 1 : 0;
-    }
+    voidCount = rows.countVoidRows();
+    rows.readColumn(RowBuffer.TIME_WORD, timesMs);
+    rows.readColumn(RowBuffer.SAVED_TIME_WORD, savedTimesMs);
+
     rows.computeIdentityHashes(advertiser, identityHashes);
   }
 

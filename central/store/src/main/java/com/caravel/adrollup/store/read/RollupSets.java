@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -38,11 +39,14 @@ public final class RollupSets {
           && !partition.hasExpired()
           && !skippedFiles.contains(getFileName(partition))) {
         boolean isFirstSet = true;
+        IntPredicate mayHaveRollups =
+            partition.rollups() instanceof CubeFile cube ? cube.createSectionFilter() : _ -> true;
         for (int sectionId : listSections(partition, buffers)) {
           // A purge removes an archived partition's raw rows before their rollups.
-          if (!view.progress()
-              .retention()
-              .isPurged(Sections.getAdvertiser(partition.getDictionary(), sectionId))) {
+          if ((isFirstSet || mayHaveRollups.test(sectionId))
+              && !view.progress()
+                  .retention()
+                  .isPurged(Sections.getAdvertiser(partition.getDictionary(), sectionId))) {
             sets.add(createSet(partition, sectionId, buffers, /* checksLevels= */ isFirstSet));
             isFirstSet = false;
           }

@@ -10,6 +10,7 @@ import com.caravel.adrollup.store.RowFilter;
 import com.caravel.adrollup.store.RowHashes;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.row.BlockPool;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowCodec;
 import com.caravel.adrollup.store.row.RowDifference;
@@ -58,17 +59,15 @@ final class ViewExport implements RowExport {
   /** Whether the rows are read only for their hashes. */
   private boolean needsOnlyHashes;
 
+  private BlockPool blocks = new BlockPool(1);
+  private RowBuffer block = new RowBuffer(1, 0);
   private long nextDayFromMs;
   private @Nullable AdvertiserRows current;
   private @Nullable CodedRowFilter codedFilter;
   private @Nullable Dictionary overlay;
 
   private record AdvertiserRows(
-      long advertiser,
-      Dictionary baseDictionary,
-      RowDifference rows,
-      RowBuffer block,
-      boolean isHashed) {}
+      long advertiser, Dictionary baseDictionary, RowDifference rows, boolean isHashed) {}
 
   ViewExport(
       StoreView view, ExportRequest request, BodySelection selection, @Nullable RowFilter filter) {
@@ -124,15 +123,15 @@ final class ViewExport implements RowExport {
         source != null;
         source = export.readBlock(Table.BLOCK_ROW_COUNT)) {
       if (source.isHashed()) {
-        hashes.copyHashes(source.block(), source.advertiser());
+        hashes.copyHashes(export.block, source.advertiser());
       } else {
-        hashes.hashRows(source.block(), source.advertiser(), source.rows().getDictionary());
+        hashes.hashRows(export.block, source.advertiser(), source.rows().getDictionary());
       }
       visitor.accept(hashes);
     }
   }
 
-  /** Reads the next rows into the block of the result, which is null after the last row. */
+  /** Reads the next rows into block, and returns their source, which is null after the last row. */
   private @Nullable AdvertiserRows readBlock(int maxRowCount) {
     while (current == null || !readRows(current, maxRowCount)) {
       if (!startNextWindow()) {
@@ -148,11 +147,11 @@ final class ViewExport implements RowExport {
       overlay = source.baseDictionary().createOverlay();
       source.rows().setDictionary(overlay);
     }
-    return source.rows().readRows(source.block(), maxRowCount);
+    return source.rows().readRows(block, maxRowCount);
   }
 
   private void addBlock(AdvertiserRows source) {
-    RowBuffer block = source.block();
+
     if (filter != null
         && (codedFilter == null || codedFilter.getDictionary() != source.rows().getDictionary())) {
       codedFilter = new CodedRowFilter(filter, source.rows().getDictionary());
@@ -196,6 +195,10 @@ final class ViewExport implements RowExport {
     List<RowRun> retractions = RowRun.selectRuns(runs, Sections::isRetraction);
     List<RowRun> rows = RowRun.selectRuns(runs, id -> !Sections.isRetraction(id));
     int idWordCount = RowRun.getMaxIdWordCount(runs);
+    if (idWordCount > blocks.getIdWordCount()) {
+      blocks = new BlockPool(idWordCount);
+      block = new RowBuffer(idWordCount, 0);
+    }
     current =
         new AdvertiserRows(
             advertiser,
@@ -206,9 +209,8 @@ final class ViewExport implements RowExport {
                 RowDifference.Part.ALL,
                 advertiser,
                 dictionary,
-                idWordCount,
+                blocks,
                 /* ordersBodies= */ false),
-            new RowBuffer(idWordCount, 0),
             isHashed);
     return true;
   }

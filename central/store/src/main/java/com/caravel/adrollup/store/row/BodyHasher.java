@@ -8,6 +8,7 @@ import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.GroupDictionary;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
@@ -26,9 +27,9 @@ public final class BodyHasher {
     for (DimensionGroup group : DimensionGroup.ALL) {
       rows.readCodes(group, codes);
       dictionary.getGroup(group).readTupleHashes(codes, codes.length, tupleHashes);
-      mixHashes(tupleHashes, hashes);
+      IdentityHasher.mixValues(tupleHashes, codes.length, hashes);
     }
-    addHeadersAndAmounts(rows, hashes);
+    addHeadersAndAmounts(rows, tupleHashes, hashes);
     addReasons(rows, dictionary, hashes);
     if (!rows.getDeclaredColumns().isEmpty()) {
       addStoredDeclaredValues(rows, dictionary, hashes);
@@ -46,6 +47,9 @@ public final class BodyHasher {
 
   /** The third step of {@link #hashRows}, which changes only the hashes of rows with a reason. */
   public static void addReasons(RowBuffer rows, Dictionary dictionary, long[] hashes) {
+    if (!rows.hasHeaderBits(-1L << Integer.SIZE)) {
+      return;
+    }
     IntToLongFunction reasonHashes = dictionary.getReasons().getTupleHashes();
     for (int row = 0; row < rows.getRowCount(); row++) {
       int code = rows.getReasonCode(row);
@@ -62,11 +66,9 @@ public final class BodyHasher {
   /** Returns the body hash of each row of batch. */
   public static long[] hashBatch(EventBatch batch) {
     RowBuffer rows = RowCodec.encodeWithoutTuples(batch);
-    long[] advertisers = batch.getAdvertisers();
-    long[] hashes = new long[batch.getRowCount()];
-    for (int row = 0; row < hashes.length; row++) {
-      hashes[row] = rows.computeIdentityHash(row, advertisers[row]);
-    }
+    long[] hashes = Arrays.copyOf(batch.getAdvertisers(), batch.getRowCount());
+    IdentityHasher.hashRows(rows, hashes);
+
     long[][] tupleHashes = hashTuples(batch);
     int[] targetRows = IntStream.range(0, hashes.length).toArray();
     addTupleHashes(batch, 0, tupleHashes, targetRows, hashes);
@@ -175,20 +177,22 @@ public final class BodyHasher {
     return termSum == 0 ? hash : addField(hash, termSum);
   }
 
-  private static void mixHashes(long[] values, long[] hashes) {
-    for (int row = 0; row < values.length; row++) {
-      hashes[row] = RowBuffer.mixHash(hashes[row], values[row]);
-    }
-  }
-
   /** The second step of {@link #hashRows}. */
   public static void addHeadersAndAmounts(RowBuffer rows, long[] hashes) {
-    int rowCount = rows.getRowCount();
-    for (int row = 0; row < rowCount; row++) {
-      long hash = RowBuffer.mixHash(hashes[row], rows.getHeaderWithoutReason(row));
-      hash = RowBuffer.mixHash(hash, rows.getWord(row, RowBuffer.COST_WORD));
-      hashes[row] =
-          RowBuffer.mixHash(RowBuffer.mixHash(hash, rows.getWord(row, RowBuffer.REVENUE_WORD)), 0);
+    addHeadersAndAmounts(rows, new long[rows.getRowCount()], hashes);
+  }
+
+  private static void addHeadersAndAmounts(RowBuffer rows, long[] scratch, long[] hashes) {
+    int count = rows.getRowCount();
+    rows.readColumn(RowBuffer.HEADER_WORD, scratch);
+    for (int row = 0; row < count; row++) {
+      hashes[row] = RowBuffer.mixHash(hashes[row], RowBuffer.removeReason(scratch[row]));
+    }
+    rows.readColumn(RowBuffer.COST_WORD, scratch);
+    IdentityHasher.mixValues(scratch, count, hashes);
+    rows.readColumn(RowBuffer.REVENUE_WORD, scratch);
+    for (int row = 0; row < count; row++) {
+      hashes[row] = addField(hashes[row], scratch[row]);
     }
   }
 }

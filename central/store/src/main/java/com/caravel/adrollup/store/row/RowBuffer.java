@@ -8,8 +8,9 @@ import java.nio.LongBuffer;
 import java.util.Arrays;
 
 /**
- * Dictionary-coded rows in one row-major array. A row with an id of up to 16 bytes takes 72 bytes,
- * which are two adjacent cache lines.
+ * Dictionary-coded rows in one column-major array. A row with an id of up to 16 bytes takes 72
+ * bytes. Bulk operations copy a column to an array of its own, because the JIT compiler vectorizes
+ * only the loops that use one index for all arrays of a type.
  *
  * <p>The words of a row are: time; header; cost; revenue; two pairs of tuple codes; time of saving;
  * and the id's payload as big-endian integers of up to 8 bytes, followed by zeros. Then come the
@@ -37,11 +38,14 @@ public final class RowBuffer {
   static final int REVISION_SHIFT = 13;
 
   private static final int FIRST_CODE_WORD = 4;
-  private static final int CACHE_LINE_WORDS = 8;
+
+  /** Fewer rows are copied by a loop, which is faster than a call for each column. */
+  private static final int MIN_BULK_COPY_ROWS = 8;
+
   private static final int LOW_TYPE_MASK = (1 << TYPE_BITS) - 1;
   private static final int HIGH_TYPE_SHIFT = 29;
-  private static final long HIGH_TYPE_MASK = (long) LOW_TYPE_MASK << HIGH_TYPE_SHIFT;
-  private static final long LOW_IDENTITY_MASK = (1L << VOID_SHIFT) - 1;
+  static final long HIGH_TYPE_MASK = (long) LOW_TYPE_MASK << HIGH_TYPE_SHIFT;
+  static final long LOW_IDENTITY_MASK = (1L << VOID_SHIFT) - 1;
   private static final long IDENTITY_HEADER_MASK = LOW_IDENTITY_MASK | HIGH_TYPE_MASK;
 
   private final int firstDeclaredWord;
@@ -49,8 +53,12 @@ public final class RowBuffer {
   private final boolean ownsWords;
   private DeclaredColumns declaredColumns;
   private int firstAmountWord;
-  private int stride;
+  private int rowWordCount;
   private long[] words;
+
+  /** The distance between the columns in words. */
+  private int rowCapacity;
+
   private int rowCount;
 
   public RowBuffer(int idWordCount, int rowCapacity) {
@@ -58,24 +66,36 @@ public final class RowBuffer {
   }
 
   public RowBuffer(int idWordCount, DeclaredColumns columns, int rowCapacity) {
-    this(idWordCount, columns, new long[countWords(idWordCount, columns) * rowCapacity], 0, true);
+    this(
+        idWordCount,
+        columns,
+        new long[countWords(idWordCount, columns) * padCapacity(rowCapacity)],
+        0,
+        true);
+    this.rowCapacity = padCapacity(rowCapacity);
   }
 
-  /** Creates a buffer whose rows are exactly the words of memory. Its size must not grow. */
+  /** Creates a buffer with as many rows as memory holds. Its size must not grow. */
   public RowBuffer(int idWordCount, DeclaredColumns columns, LongBuffer memory) {
     this(idWordCount, columns, memory.array(), memory.arrayOffset(), false);
-    rowCount = memory.capacity() / stride;
+    rowCount = memory.capacity() / rowWordCount;
+    rowCapacity = rowCount;
   }
 
   private RowBuffer(
       int idWordCount, DeclaredColumns columns, long[] words, int offset, boolean ownsWords) {
     firstDeclaredWord = FIRST_ID_WORD + idWordCount;
     declaredColumns = columns;
-    stride = countWords(idWordCount, columns);
-    firstAmountWord = stride - columns.amountCount();
+    rowWordCount = countWords(idWordCount, columns);
+    firstAmountWord = rowWordCount - columns.amountCount();
     this.words = words;
     this.offset = offset;
     this.ownsWords = ownsWords;
+  }
+
+  /** Returns a capacity for rowCount rows that keeps the words of a row out of one cache set. */
+  public static int padCapacity(int rowCount) {
+    return rowCount > 0 && rowCount % 128 == 0 ? rowCount + 8 : rowCount;
   }
 
   /** Returns the length of one row. */
@@ -126,13 +146,17 @@ public final class RowBuffer {
       throw new IllegalStateException(
           "Fixed rows with %s cannot hold %s".formatted(declaredColumns, columns));
     }
-    RowBuffer wider =
-        new RowBuffer(getIdWordCount(), declaredColumns.union(columns), words.length / stride);
-    wider.appendRows(this, 0, rowCount);
-    declaredColumns = wider.declaredColumns;
-    firstAmountWord = wider.firstAmountWord;
-    stride = wider.stride;
-    words = wider.words;
+    reallocateWords(declaredColumns.union(columns), rowCapacity);
+  }
+
+  private void reallocateWords(DeclaredColumns columns, int minRowCapacity) {
+    RowBuffer copy = new RowBuffer(getIdWordCount(), columns, minRowCapacity);
+    copy.appendRows(this, 0, rowCount);
+    declaredColumns = copy.declaredColumns;
+    firstAmountWord = copy.firstAmountWord;
+    rowWordCount = copy.rowWordCount;
+    rowCapacity = copy.rowCapacity;
+    words = copy.words;
   }
 
   /** Returns the word of an amount, or -1 if the rows have no such column. */
@@ -147,28 +171,29 @@ public final class RowBuffer {
 
   /** Copies every row's code of a group that the rows have to target[targetStart]. */
   public void readCodes(DimensionGroup group, long[] target, int targetStart) {
-    int word = findCodeWord(group.getIndex());
     int shift = (group.getIndex() & 1) * Integer.SIZE;
-    for (int row = 0; row < rowCount; row++) {
-      target[targetStart + row] = (int) (getWord(row, word) >>> shift);
+    readColumn(findCodeWord(group.getIndex()), 0, rowCount, target, targetStart);
+    for (int index = targetStart, end = targetStart + rowCount; index < end; index++) {
+      target[index] = (target[index] >>> shift) & 0xFFFFFFFFL;
     }
   }
 
   /** Works like the other overload, to the start of target. */
-  void readCodes(DimensionGroup group, int[] target) {
+  public void readCodes(DimensionGroup group, int[] target) {
     long[] source = words;
     int shift = (group.getIndex() & 1) * Integer.SIZE;
-    int position = offset + findCodeWord(group.getIndex());
-    for (int row = 0; row < rowCount; row++, position += stride) {
-      target[row] = (int) (source[position] >>> shift);
+    int start = getColumnStart(findCodeWord(group.getIndex()));
+    for (int row = 0, count = rowCount; row < count; row++) {
+      target[row] = (int) (source[start + row] >>> shift);
     }
   }
 
-  /** Sets the codes of every row in the declared group at an even index, and in the next one. */
+  /** Sets the codes of every row in the group at an even index, and in the next one. */
   public void writeCodePair(int groupIndex, int[] codes, int[] nextCodes) {
-    int word = findCodeWord(groupIndex);
-    for (int row = 0; row < rowCount; row++) {
-      setWord(row, word, ((long) nextCodes[row] << Integer.SIZE) | codes[row]);
+    long[] target = words;
+    int start = getColumnStart(findCodeWord(groupIndex));
+    for (int row = 0, count = rowCount; row < count; row++) {
+      target[start + row] = ((long) nextCodes[row] << Integer.SIZE) | codes[row];
     }
   }
 
@@ -178,41 +203,37 @@ public final class RowBuffer {
 
   /** Sets the row count. Added rows have any content until the caller sets all their words. */
   public void setRowCount(int newRowCount) {
-    if (newRowCount * stride > words.length) {
-      words = Arrays.copyOf(words, Math.max(newRowCount * stride, 2 * words.length));
+    if (newRowCount > rowCapacity) {
+      reallocateWords(declaredColumns, Math.max(newRowCount, 2 * rowCapacity));
     }
     rowCount = newRowCount;
   }
 
   public long getWord(int row, int word) {
-    return words[offset + row * stride + word];
-  }
-
-  /** Returns the sum of one word from each cache line of a row, so that all of them are loaded. */
-  public long loadRow(int row) {
-    long sum = getWord(row, 0) + getWord(row, stride - 1);
-    for (int word = CACHE_LINE_WORDS; word < stride - 1; word += CACHE_LINE_WORDS) {
-      sum += getWord(row, word);
-    }
-    return sum;
+    return words[getColumnStart(word) + row];
   }
 
   public void setWord(int row, int word, long value) {
-    words[offset + row * stride + word] = value;
+    words[getColumnStart(word) + row] = value;
   }
 
   /** Copies one word of count rows from startRow to target[targetStart]. */
   public void readColumn(int word, int startRow, int count, long[] target, int targetStart) {
-    for (int index = 0; index < count; index++) {
-      target[targetStart + index] = getWord(startRow + index, word);
-    }
+    System.arraycopy(words, getColumnStart(word) + startRow, target, targetStart, count);
   }
 
-  /** Sets one word of every row from source[sourceStart]. */
-  public void writeColumn(int word, long[] source, int sourceStart) {
-    for (int row = 0; row < rowCount; row++) {
-      setWord(row, word, source[sourceStart + row]);
-    }
+  /** Copies one word of every row to the start of target. */
+  public void readColumn(int word, long[] target) {
+    readColumn(word, 0, rowCount, target, 0);
+  }
+
+  /** Sets one word of every row from the start of source. */
+  public void writeColumn(int word, long[] source) {
+    System.arraycopy(source, 0, words, getColumnStart(word), rowCount);
+  }
+
+  private int getColumnStart(int word) {
+    return offset + word * rowCapacity;
   }
 
   public long getTimeMs(int row) {
@@ -236,17 +257,36 @@ public final class RowBuffer {
     return (int) (getWord(row, HEADER_WORD) >>> Integer.SIZE);
   }
 
-  long getHeaderWithoutReason(int row) {
-    return getWord(row, HEADER_WORD) & 0xFFFFFFFFL;
+  static long removeReason(long header) {
+    return header & 0xFFFFFFFFL;
   }
 
   /** Returns the header without its type, shifted to bit 0. */
-  public long getHeaderWithoutType(int row) {
-    return (getWord(row, HEADER_WORD) & ~HIGH_TYPE_MASK) >>> TYPE_BITS;
+  public static long removeType(long header) {
+    return (header & ~HIGH_TYPE_MASK) >>> TYPE_BITS;
   }
 
   public void setReasonCode(int row, int code) {
-    setWord(row, HEADER_WORD, getHeaderWithoutReason(row) | ((long) code << Integer.SIZE));
+    setWord(
+        row, HEADER_WORD, removeReason(getWord(row, HEADER_WORD)) | ((long) code << Integer.SIZE));
+  }
+
+  /** Returns whether the header of any row has a bit of mask. */
+  boolean hasHeaderBits(long mask) {
+    long[] source = words;
+    long bits = 0;
+    for (int index = getColumnStart(HEADER_WORD), end = index + rowCount; index < end; index++) {
+      bits |= source[index];
+    }
+    return (bits & mask) != 0;
+  }
+
+  public int countVoidRows() {
+    int voidCount = 0;
+    for (int row = hasHeaderBits(1L << VOID_SHIFT) ? 0 : rowCount; row < rowCount; row++) {
+      voidCount += isVoid(row) ? 1 : 0;
+    }
+    return voidCount;
   }
 
   public boolean isVoid(int row) {
@@ -276,26 +316,13 @@ public final class RowBuffer {
    * Returns a hash of the row's identity, which is unrelated to the hash that selects the shard.
    */
   public long computeIdentityHash(int row, long advertiser) {
-    long header = getWord(row, HEADER_WORD);
-    // The high bits of the type change bits that are equal in all valid times.
-    long timeAndHeader =
-        ((getTimeMs(row) << VOID_SHIFT) | (header & LOW_IDENTITY_MASK))
-            ^ ((header & HIGH_TYPE_MASK) << Integer.SIZE);
-    long hash = mixHash(mixHash(1, advertiser), timeAndHeader);
-    int usedWordCount = getUsedIdWordCount(row);
-    hash = mixHash(hash, getWord(row, FIRST_ID_WORD));
-    hash = mixHash(hash, usedWordCount > 1 ? getWord(row, FIRST_ID_WORD + 1) : 0);
-    for (int index = 2; index < usedWordCount; index++) {
-      hash = mixHash(hash, getWord(row, FIRST_ID_WORD + index));
-    }
-    return mixHash(hash, 0);
+    return IdentityHasher.hashRow(this, row, advertiser);
   }
 
   /** Sets target[row] to the identity hash of each row, all of which belong to advertiser. */
   public void computeIdentityHashes(long advertiser, long[] target) {
-    for (int row = 0; row < rowCount; row++) {
-      target[row] = computeIdentityHash(row, advertiser);
-    }
+    Arrays.fill(target, 0, rowCount, advertiser);
+    IdentityHasher.hashRows(this, target);
   }
 
   public long computeSortKey(int row, long advertiser) {
@@ -321,9 +348,9 @@ public final class RowBuffer {
   int hashBodyWords(int row) {
     long hash = 0;
     for (int word = 0; word < SAVED_TIME_WORD; word++) {
-      hash = mixHash(hash, words[offset + row * stride + word]);
+      hash = mixHash(hash, getWord(row, word));
     }
-    for (int word = firstDeclaredWord; word < stride; word++) {
+    for (int word = firstDeclaredWord; word < rowWordCount; word++) {
       // A default adds nothing, because an equal row may lack its column.
       hash +=
           getWord(row, word) == 0
@@ -349,34 +376,54 @@ public final class RowBuffer {
 
   /** Overwrites count rows from targetRow with those of source from startRow. */
   public void setRows(int targetRow, RowBuffer source, int startRow, int count) {
-    if (source.stride == stride
+    if (source.rowWordCount == rowWordCount
         && source.firstDeclaredWord == firstDeclaredWord
-        && source.declaredColumns.equals(declaredColumns)) {
-      System.arraycopy(
-          source.words,
-          source.offset + startRow * stride,
-          words,
-          offset + targetRow * stride,
-          count * stride);
+        && source.firstAmountWord == firstAmountWord
+        && source.declaredColumns.groupCount() <= declaredColumns.groupCount()) {
+      copyColumns(source, startRow, 0, targetRow, 0, rowWordCount, count);
       return;
     }
     addColumns(source.declaredColumns);
-    for (int index = 0; index < count; index++) {
-      int from = source.offset + (startRow + index) * source.stride;
-      int to = offset + (targetRow + index) * stride;
-      copyWords(source.words, from, source.firstDeclaredWord, to, firstDeclaredWord);
-      copyWords(
-          source.words,
-          from + source.firstDeclaredWord,
-          source.firstAmountWord - source.firstDeclaredWord,
-          to + firstDeclaredWord,
-          firstAmountWord - firstDeclaredWord);
-      copyWords(
-          source.words,
-          from + source.firstAmountWord,
-          source.stride - source.firstAmountWord,
-          to + firstAmountWord,
-          stride - firstAmountWord);
+    int[] sourceEnds = {0, source.firstDeclaredWord, source.firstAmountWord, source.rowWordCount};
+    int[] ends = {0, firstDeclaredWord, firstAmountWord, rowWordCount};
+    for (int part = 0; part < 3; part++) {
+      int copiedCount =
+          Math.min(sourceEnds[part + 1] - sourceEnds[part], ends[part + 1] - ends[part]);
+      copyColumns(source, startRow, sourceEnds[part], targetRow, ends[part], copiedCount, count);
+      for (int word = ends[part] + copiedCount; word < ends[part + 1]; word++) {
+        int start = getColumnStart(word) + targetRow;
+        Arrays.fill(words, start, start + count, 0);
+      }
+    }
+  }
+
+  private void copyColumns(
+      RowBuffer source,
+      int sourceRow,
+      int sourceWord,
+      int targetRow,
+      int targetWord,
+      int columnCount,
+      int count) {
+    long[] sourceWords = source.words;
+    long[] targetWords = words;
+    int sourceStep = source.rowCapacity;
+    int targetStep = rowCapacity;
+    int from = source.getColumnStart(sourceWord) + sourceRow;
+    int to = getColumnStart(targetWord) + targetRow;
+    if (count >= MIN_BULK_COPY_ROWS) {
+      for (int column = 0; column < columnCount; column++) {
+        System.arraycopy(
+            sourceWords, from + column * sourceStep, targetWords, to + column * targetStep, count);
+      }
+      return;
+    }
+    for (int row = 0; row < count; row++) {
+      for (int sourceIndex = from + row, index = to + row, end = index + columnCount * targetStep;
+          index < end;
+          sourceIndex += sourceStep, index += targetStep) {
+        targetWords[index] = sourceWords[sourceIndex];
+      }
     }
   }
 
@@ -392,13 +439,6 @@ public final class RowBuffer {
     return groupIndex < DimensionGroup.COUNT
         ? FIRST_CODE_WORD + (groupIndex >> 1)
         : firstDeclaredWord + ((groupIndex - DimensionGroup.COUNT) >> 1);
-  }
-
-  /** Sets length words from start to as many of sourceLength words as fit, followed by zeros. */
-  private void copyWords(long[] source, int sourceStart, int sourceLength, int start, int length) {
-    for (int index = 0; index < length; index++) {
-      words[start + index] = index < sourceLength ? source[sourceStart + index] : 0;
-    }
   }
 
   private boolean hasSameDeclaredValues(int row, RowBuffer other, int otherRow) {
@@ -430,14 +470,10 @@ public final class RowBuffer {
   }
 
   private boolean hasSameWords(int row, int startWord, int endWord, RowBuffer other, int otherRow) {
-    int rowOffset = offset + row * stride;
-    int otherOffset = other.offset + otherRow * other.stride;
-    return Arrays.equals(
-        words,
-        rowOffset + startWord,
-        rowOffset + endWord,
-        other.words,
-        otherOffset + startWord,
-        otherOffset + endWord);
+    long difference = 0;
+    for (int word = startWord; word < endWord; word++) {
+      difference |= getWord(row, word) ^ other.getWord(otherRow, word);
+    }
+    return difference == 0;
   }
 }

@@ -49,11 +49,11 @@ public final class RowDifference {
       Part part,
       long advertiser,
       Dictionary dictionary,
-      int idWordCount,
+      BlockPool blocks,
       boolean ordersBodies) {
-    rows = new RunMerger(runs, advertiser, dictionary, idWordCount, ordersBodies);
-    subtractedRows =
-        new RunMerger(subtractedRuns, advertiser, dictionary, idWordCount, ordersBodies);
+    int idWordCount = blocks.getIdWordCount();
+    rows = new RunMerger(runs, advertiser, dictionary, blocks, ordersBodies);
+    subtractedRows = new RunMerger(subtractedRuns, advertiser, dictionary, blocks, ordersBodies);
     this.part = part;
     keyRows = new RowBuffer(idWordCount, 0);
     subtractedKeyRows = new RowBuffer(idWordCount, 0);

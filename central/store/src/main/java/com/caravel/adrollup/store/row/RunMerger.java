@@ -27,13 +27,10 @@ final class RunMerger {
     /** The size of the next read. It is small while seeks skip most rows. */
     int readRowCount = Table.BLOCK_ROW_COUNT;
 
-    Cursor(RowRun run, int idWordCount) {
+    Cursor(RowRun run) {
       this.run = run;
-      rows =
-          new RowBuffer(
-              idWordCount,
-              run.source().getDeclaredColumns(),
-              Math.min(run.getRowCount(), Table.BLOCK_ROW_COUNT));
+      rows = blocks.acquireBuffer();
+
       bodyHashes = new long[ordersBodies ? Math.min(run.getRowCount(), Table.BLOCK_ROW_COUNT) : 0];
       nextSourceRow = run.startRow();
     }
@@ -47,6 +44,7 @@ final class RunMerger {
                 Math.min(readRowCount, run.endRow() - nextSourceRow),
                 Table.BLOCK_ROW_COUNT - nextSourceRow % Table.BLOCK_ROW_COUNT);
         if (readCount == 0) {
+          blocks.releaseBuffer(rows);
           return false;
         }
         run.source().readRows(nextSourceRow, readCount, rows);
@@ -88,6 +86,7 @@ final class RunMerger {
                   : Long.compare(first.key, second.key));
   private final boolean ordersBodies;
   private final long advertiser;
+  private final BlockPool blocks;
   private Dictionary dictionary;
 
   /**
@@ -100,13 +99,14 @@ final class RunMerger {
       List<RowRun> runs,
       long advertiser,
       Dictionary dictionary,
-      int idWordCount,
+      BlockPool blocks,
       boolean ordersBodies) {
+    this.blocks = blocks;
     this.ordersBodies = ordersBodies;
     this.advertiser = advertiser;
     this.dictionary = dictionary;
     for (RowRun run : runs) {
-      advanceCursor(new Cursor(run, idWordCount), 0);
+      advanceCursor(new Cursor(run), 0);
     }
   }
 

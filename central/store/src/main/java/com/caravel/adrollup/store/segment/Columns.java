@@ -36,10 +36,17 @@ public final class Columns {
    */
   static long encodeSavedTime(long savedAtMs, long eventTimeMs) {
     long delayMs = savedAtMs - eventTimeMs;
-    return savedAtMs == Event.UNKNOWN_SAVE_TIME ? 0 : delayMs < 0 ? delayMs : delayMs + 1;
+    return (delayMs + (~delayMs >>> 63)) & maskUnlessZero(savedAtMs);
   }
 
   static long decodeSavedTime(long value, long eventTimeMs) {
-    return value == 0 ? Event.UNKNOWN_SAVE_TIME : eventTimeMs + (value < 0 ? value : value - 1);
+    return (eventTimeMs + value - (~value >>> 63)) & maskUnlessZero(value);
+  }
+
+  /**
+   * {@link Event#UNKNOWN_SAVE_TIME} is 0 too. Without branches, loops over times are vectorized.
+   */
+  private static long maskUnlessZero(long value) {
+    return (value | -value) >> 63;
   }
 }

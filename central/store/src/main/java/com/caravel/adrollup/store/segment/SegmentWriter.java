@@ -1,9 +1,6 @@
 package com.caravel.adrollup.store.segment;
 
 import com.caravel.adrollup.model.batch.DeclaredColumns;
-import com.caravel.adrollup.model.event.DimensionGroup;
-import com.caravel.adrollup.model.event.EventType;
-import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
@@ -15,6 +12,7 @@ import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.DataFileWriter;
 import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.row.BlockPool;
 import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowCodec;
@@ -40,10 +38,10 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentWriter {
   private final Dictionary dictionary;
   private final HashRange range;
-  private final int idWordCount;
-  private final DeclaredColumns declaredColumns;
+
   private final boolean computesDigests;
-  private final TableWriter table;
+  private final EventTableWriter table;
+  private final BlockPool blocks;
   private final RowBuffer block;
   private final FilterBuilder filter;
   private final long[] hashes;
@@ -54,9 +52,7 @@ public final class SegmentWriter {
   private final LongSummaryStatistics advertisers = new LongSummaryStatistics();
   private long minTimeMs = Long.MAX_VALUE;
   private long maxTimeMs = Long.MIN_VALUE;
-  private long maxSavedAtMs;
-  private long minSavedAtMs = Long.MAX_VALUE;
-  private int typeMask;
+
   private long eventCount;
   private long retractionCount;
   private boolean hasBodyOrder = true;
@@ -68,18 +64,17 @@ public final class SegmentWriter {
     digests.addDigests(knownDigests);
     this.dictionary = dictionary;
     long maxRowCount = RowRun.countRows(runs);
-    idWordCount = RowRun.getMaxIdWordCount(runs);
-    declaredColumns = RowRun.getDeclaredColumns(runs);
-    table =
-        new TableWriter(
-            getSavedTimeColumn() + 1 + declaredColumns.groupCount() + declaredColumns.amountCount(),
-            maxRowCount);
+    int idWordCount = RowRun.getMaxIdWordCount(runs);
+    DeclaredColumns declaredColumns = RowRun.getDeclaredColumns(runs);
+    blocks = new BlockPool(idWordCount);
+
     hashes = new long[(int) Math.min(maxRowCount, Table.BLOCK_ROW_COUNT)];
     block = new RowBuffer(idWordCount, declaredColumns, hashes.length);
     // A child shard has half of its parent's rows.
     filter =
         new FilterBuilder(
             range.equals(HashRange.FULL) ? maxRowCount : Math.ceilDiv(maxRowCount, 2));
+    table = new EventTableWriter(idWordCount, declaredColumns, maxRowCount, filter);
   }
 
   /**
@@ -144,21 +139,13 @@ public final class SegmentWriter {
         retractionCount,
         digests.getDigests(),
         /* archivedRows= */ null,
-        getSavedTimeColumn(),
-        maxSavedAtMs,
-        minSavedAtMs,
+        table.getSavedTimeColumn(),
+        table.getMaxSavedAtMs(),
+        table.getMinSavedAtMs(),
         supersededAdjustments.getDigests(),
         new AdvertiserRange(advertisers.getMin(), advertisers.getMax()),
-        new ColumnList(
-            getSavedTimeColumn() + 1,
-            declaredColumns.listGroups(),
-            declaredColumns.listAmounts(),
-            typeMask & ~EventType.BUILT_IN_MASK),
+        table.listColumns(),
         hasBodyOrder ? BodyLayout.INDEXED : null);
-  }
-
-  private int getSavedTimeColumn() {
-    return Columns.FIRST_ID_WORD + idWordCount;
   }
 
   /**
@@ -209,7 +196,7 @@ public final class SegmentWriter {
     } else {
       RowDifference difference =
           new RowDifference(
-              runs, subtractedRuns, part, advertiser, dictionary, idWordCount, ordersBodies);
+              runs, subtractedRuns, part, advertiser, dictionary, blocks, ordersBodies);
       while (difference.readRows(block, table.getFreeRowCount())) {
         writeBlock(sectionId, advertiser);
       }
@@ -246,7 +233,7 @@ public final class SegmentWriter {
     }
     if (block.getRowCount() > 0) {
       indexBlock(sectionId, advertiser);
-      appendBlock();
+      table.appendRows(block, advertiser);
     }
   }
 
@@ -254,64 +241,14 @@ public final class SegmentWriter {
     int count = block.getRowCount();
     minTimeMs = Math.min(minTimeMs, block.getTimeMs(0));
     maxTimeMs = Math.max(maxTimeMs, block.getTimeMs(count - 1));
-    block.computeIdentityHashes(advertiser, hashes);
-    filter.addHashes(hashes, count);
     if (Sections.isSuperseded(sectionId)) {
-      long[] bodyHashes = hashes.clone();
-      supersededAdjustments.addSupersededAdjustments(block, bodyHashes, dictionary, sectionId);
-      filter.addHashes(bodyHashes, count);
+      block.computeIdentityHashes(advertiser, hashes);
+      supersededAdjustments.addSupersededAdjustments(block, hashes, dictionary, sectionId);
+      filter.addHashes(hashes, count);
     }
     if (computesDigests) {
+      block.computeIdentityHashes(advertiser, hashes);
       digests.addRows(block, hashes, dictionary, sectionId);
-    }
-  }
-
-  private void appendBlock() throws IOException {
-    int count = block.getRowCount();
-    int start = table.getPendingRowCount();
-    block.readColumn(RowBuffer.TIME_WORD, 0, count, table.getColumn(Columns.TIME), start);
-    block.readColumn(RowBuffer.COST_WORD, 0, count, table.getColumn(Columns.COST), start);
-    block.readColumn(RowBuffer.REVENUE_WORD, 0, count, table.getColumn(Columns.REVENUE), start);
-    for (int index = 0; index < idWordCount; index++) {
-      block.readColumn(
-          RowBuffer.FIRST_ID_WORD + index,
-          0,
-          count,
-          table.getColumn(Columns.FIRST_ID_WORD + index),
-          start);
-    }
-    for (DimensionGroup group : DimensionGroup.ALL) {
-      block.readCodes(group, table.getColumn(Columns.FIRST_CODE + group.getIndex()), start);
-    }
-    appendDeclaredValues(start);
-    long[] typeCodes = table.getColumn(Columns.TYPE);
-    long[] savedTimes = table.getColumn(getSavedTimeColumn());
-    long[] headers = table.getColumn(Columns.HEADER);
-    for (int row = 0; row < count; row++) {
-      savedTimes[start + row] =
-          Columns.encodeSavedTime(block.getSavedAtMs(row), block.getTimeMs(row));
-      maxSavedAtMs = Math.max(maxSavedAtMs, block.getSavedAtMs(row));
-      minSavedAtMs = Math.min(minSavedAtMs, block.getSavedAtMs(row));
-      typeCodes[start + row] = block.getTypeCode(row);
-      typeMask |= 1 << block.getTypeCode(row);
-      headers[start + row] = block.getHeaderWithoutType(row);
-    }
-    table.commitRows(count);
-  }
-
-  private void appendDeclaredValues(int start) {
-    if (!declaredColumns.includes(block.getDeclaredColumns())) {
-      throw new IllegalStateException(
-          "Rows have %s, but their runs only %s"
-              .formatted(block.getDeclaredColumns(), declaredColumns));
-    }
-    int column = getSavedTimeColumn() + 1;
-    for (DimensionGroup group : declaredColumns.listGroups()) {
-      block.readCodes(group, table.getColumn(column++), start);
-    }
-    for (Measure amount : declaredColumns.listAmounts()) {
-      block.readColumn(
-          block.findAmountWord(amount), 0, block.getRowCount(), table.getColumn(column++), start);
     }
   }
 }

@@ -19,6 +19,7 @@ final class SortedSegmentRows implements SortedRows {
   private final int idWordCount;
   private final ReadBuffers buffers;
   private long[] words = new long[0];
+  private long[] timesMs = new long[0];
   private int[][] codes = new int[0][];
 
   SortedSegmentRows(Segment segment, EventTable source, ReadBuffers buffers) {
@@ -65,18 +66,21 @@ final class SortedSegmentRows implements SortedRows {
   public void readRows(int startRow, int count, RowBuffer target) {
     if (words.length < count) {
       words = new long[Math.max(count, 2 * words.length)];
+      timesMs = new long[words.length];
       codes = new int[DimensionGroup.COUNT][];
       Arrays.setAll(codes, _ -> new int[words.length]);
     }
     target.setRowCount(0);
     target.addColumns(getDeclaredColumns());
     target.setRowCount(count);
-    copyColumn(Columns.TIME, startRow, target, RowBuffer.TIME_WORD);
+    readTimes(startRow, count, timesMs, words);
+    target.writeColumn(RowBuffer.TIME_WORD, timesMs);
+    target.writeColumn(RowBuffer.SAVED_TIME_WORD, words);
     copyColumn(Columns.COST, startRow, target, RowBuffer.COST_WORD);
     copyColumn(Columns.REVENUE, startRow, target, RowBuffer.REVENUE_WORD);
     copyHeaders(startRow, target);
     copyCodes(startRow, target);
-    copySavedTimes(startRow, target);
+
     if (!target.getDeclaredColumns().isEmpty()) {
       copyDeclaredValues(startRow, target);
     }
@@ -86,7 +90,7 @@ final class SortedSegmentRows implements SortedRows {
             Columns.FIRST_ID_WORD + index, startRow, target, RowBuffer.FIRST_ID_WORD + index);
       } else {
         Arrays.fill(words, 0, count, 0);
-        target.writeColumn(RowBuffer.FIRST_ID_WORD + index, words, 0);
+        target.writeColumn(RowBuffer.FIRST_ID_WORD + index, words);
       }
     }
   }
@@ -102,7 +106,7 @@ final class SortedSegmentRows implements SortedRows {
 
   private void copyColumn(int column, int startRow, RowBuffer target, int word) {
     table.readLongs(buffers, column, startRow, target.getRowCount(), words);
-    target.writeColumn(word, words, 0);
+    target.writeColumn(word, words);
   }
 
   private void copyHeaders(int startRow, RowBuffer target) {
@@ -110,12 +114,11 @@ final class SortedSegmentRows implements SortedRows {
     int[] typeCodes = codes[0];
     table.readLongs(buffers, Columns.HEADER, startRow, count, words);
     table.readInts(buffers, Columns.TYPE, startRow, count, typeCodes);
+    long[] headers = words;
     for (int row = 0; row < count; row++) {
-      target.setWord(
-          row,
-          RowBuffer.HEADER_WORD,
-          (words[row] << RowBuffer.TYPE_BITS) | RowBuffer.encodeType(typeCodes[row]));
+      headers[row] = (headers[row] << RowBuffer.TYPE_BITS) | RowBuffer.encodeType(typeCodes[row]);
     }
+    target.writeColumn(RowBuffer.HEADER_WORD, headers);
   }
 
   private void copyCodes(int startRow, RowBuffer target) {
@@ -123,9 +126,8 @@ final class SortedSegmentRows implements SortedRows {
     for (int groupIndex = 0; groupIndex < codes.length; groupIndex++) {
       table.readInts(buffers, Columns.FIRST_CODE + groupIndex, startRow, count, codes[groupIndex]);
     }
-    for (int row = 0; row < count; row++) {
-      target.setTupleCodes(row, codes[0][row], codes[1][row], codes[2][row], codes[3][row]);
-    }
+    target.writeCodePair(0, codes[0], codes[1]);
+    target.writeCodePair(2, codes[2], codes[3]);
   }
 
   /** Sets all declared columns of target, which may have more than the segment. */
@@ -150,7 +152,7 @@ final class SortedSegmentRows implements SortedRows {
       } else {
         table.readLongs(buffers, column, startRow, count, words);
       }
-      target.writeColumn(target.findAmountWord(amount), words, 0);
+      target.writeColumn(target.findAmountWord(amount), words);
     }
   }
 
@@ -159,17 +161,6 @@ final class SortedSegmentRows implements SortedRows {
       table.readLongs(buffers, metadata.savedTimeColumn(), startRow, count, target);
     } else {
       Arrays.fill(target, 0, count, 0);
-    }
-  }
-
-  private void copySavedTimes(int startRow, RowBuffer target) {
-    int count = target.getRowCount();
-    readSavedTimeColumn(startRow, count, words);
-    for (int row = 0; row < count; row++) {
-      target.setWord(
-          row,
-          RowBuffer.SAVED_TIME_WORD,
-          Columns.decodeSavedTime(words[row], target.getTimeMs(row)));
     }
   }
 }

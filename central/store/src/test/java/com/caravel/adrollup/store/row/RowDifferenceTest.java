@@ -104,7 +104,7 @@ class RowDifferenceTest {
             RowDifference.Part.ALL,
             1,
             bodies.dictionary(),
-            ID_WORD_COUNT,
+            new BlockPool(ID_WORD_COUNT),
             /* ordersBodies= */ false);
     RowBuffer rows = new RowBuffer(ID_WORD_COUNT, 2);
     long[] costs = {-1};
@@ -131,7 +131,7 @@ class RowDifferenceTest {
             part,
             1,
             source.dictionary(),
-            ID_WORD_COUNT,
+            new BlockPool(ID_WORD_COUNT),
             /* ordersBodies= */ false);
 
     assertThat(difference.readRows(new RowBuffer(ID_WORD_COUNT, 2), 2)).isFalse();
@@ -151,7 +151,7 @@ class RowDifferenceTest {
             RowDifference.Part.ALL,
             1,
             bodies.dictionary(),
-            ID_WORD_COUNT,
+            new BlockPool(ID_WORD_COUNT),
             /* ordersBodies= */ false);
     RowBuffer rows = new RowBuffer(ID_WORD_COUNT, 1);
     assertThat(difference.readRows(rows, 1)).isTrue();
