@@ -71,7 +71,7 @@ public final class BackupRequests {
     return Json.MAPPER.treeToValue(client.getJson(BackupFeature.PATH), BackupStatus.class);
   }
 
-  private static ApiClient createClient(ClusterDirectory directory, List<String> nodeNames)
+  static ApiClient createClient(ClusterDirectory directory, List<String> nodeNames)
       throws IOException {
     return new ApiClient(
         OperatorConnections.createConfig(

@@ -3,7 +3,9 @@ package com.caravel.adrollup.cli.topology;
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.TopologyRules;
 import com.caravel.adrollup.control.change.AddGroup;
+import com.caravel.adrollup.control.change.GrowShards;
 import com.caravel.adrollup.control.change.LatenessFence;
+import com.caravel.adrollup.control.change.NodeNumbers;
 import com.caravel.adrollup.control.change.RecoverGroup;
 import com.caravel.adrollup.control.change.RetireGroup;
 import com.caravel.adrollup.control.change.Step;
@@ -11,6 +13,7 @@ import com.caravel.adrollup.control.change.TopologyChange;
 import com.caravel.adrollup.control.change.UpdateSettings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.ShardState;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.config.NodeConfig;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
@@ -23,8 +26,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out topology changes step by step, and prints their progress. */
@@ -40,6 +42,7 @@ public final class ChangeExecutor {
   private final ClusterDirectory directory;
   private final ControlClient client;
   private final Provisioner provisioner;
+  private final TableWait tableWait;
   private final Instant deadline;
   private final boolean skipVote;
   private final Set<NodeSpec> startedNodes = new HashSet<>();
@@ -56,6 +59,7 @@ public final class ChangeExecutor {
     this.provisioner = provisioner;
     this.skipVote = skipVote;
     client = new ControlClient(directory);
+    tableWait = new TableWait(directory);
     deadline = timeout == null ? Instant.MAX : Instant.now().plus(timeout);
   }
 
@@ -78,7 +82,7 @@ public final class ChangeExecutor {
    */
   public void executeCheckedChange(TopologyChange change, Precondition precondition)
       throws IOException, InterruptedException {
-    executeSteps(change, List.of(), precondition);
+    executeSteps(change, _ -> List.of(), precondition);
   }
 
   /** Makes the central nodes publish later deletions without their check of unbilled amounts. */
@@ -93,11 +97,26 @@ public final class ChangeExecutor {
   /** Returns once change is done. Starts newNodes as soon as they are in the topology. */
   void executeChange(TopologyChange change, List<NodeSpec> newNodes)
       throws IOException, InterruptedException {
-    executeSteps(change, newNodes, (_, _) -> {});
+    executeSteps(change, _ -> newNodes, (_, _) -> {});
+  }
+
+  /**
+   * Returns once change is done. Starts the nodes of all children that have yet to answer queries.
+   */
+  void executeSplits(GrowShards change) throws IOException, InterruptedException {
+    executeSteps(
+        change,
+        topology ->
+            topology.shards().stream()
+                .filter(shard -> shard.state() == ShardState.JOINING)
+                .flatMap(shard -> shard.replicas().stream())
+                .map(topology::getNode)
+                .toList(),
+        (_, _) -> {});
   }
 
   private void executeSteps(
-      TopologyChange change, List<NodeSpec> newNodes, Precondition precondition)
+      TopologyChange change, Function<Topology, List<NodeSpec>> newNodes, Precondition precondition)
       throws IOException, InterruptedException {
     int failureCount = 0;
     boolean done = false;
@@ -140,23 +159,11 @@ public final class ChangeExecutor {
     } else if (hosts.isEmpty() && !addedNames.isEmpty()) {
       return addedNames.stream().map(topology::getNode).toList();
     }
-    int lastNumber =
-        Stream.concat(topology.nodes().stream(), topology.getRetiredNodes().stream())
-            .map(NodeSpec::name)
-            .filter(name -> name.matches(Pattern.quote(namePrefix) + "-\\d{1,9}"))
-            .mapToInt(name -> Integer.parseInt(name.substring(namePrefix.length() + 1)))
-            .max()
-            .orElse(0);
-    if (role == NodeRole.CENTRAL) {
-      // A concurrent reclaim deletes the chunks under the node names of a cancelled split.
-      lastNumber = Math.max(lastNumber, Topology.REPLICATION_FACTOR * topology.getNextShardId());
-    }
+    int firstNumber = NodeNumbers.findNextNumber(topology, namePrefix);
     List<NodeSpec> nodes = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       String name =
-          addedNames.isEmpty()
-              ? namePrefix + "-" + (lastNumber + 1 + index)
-              : addedNames.get(index);
+          addedNames.isEmpty() ? namePrefix + "-" + (firstNumber + index) : addedNames.get(index);
       int generation =
           addedNames.isEmpty() ? topology.getNextGeneration() : topology.getNode(name).generation();
       nodes.add(
@@ -172,7 +179,7 @@ public final class ChangeExecutor {
   }
 
   private boolean executeStep(
-      TopologyChange change, List<NodeSpec> newNodes, Precondition precondition)
+      TopologyChange change, Function<Topology, List<NodeSpec>> newNodes, Precondition precondition)
       throws IOException, InterruptedException {
     ClusterObservation observation = client.observeCluster();
     Topology lastPublished = directory.readTopology();
@@ -192,8 +199,10 @@ public final class ChangeExecutor {
       step = LatenessFence.amendStep(observation, step);
     } else if (change instanceof AddGroup) {
       step = LatenessFence.amendAddition(observation, step);
+    } else if (change instanceof GrowShards) {
+      step = tableWait.amendStep(observation.topology(), step);
     }
-    provisionNodes(observation, newNodes);
+    provisionNodes(observation, newNodes.apply(observation.topology()));
     switch (step) {
       case Step.Publish(Topology successor, String description) -> {
         TopologyRules.checkZonesKept(observation.topology(), successor);

@@ -48,7 +48,7 @@ import picocli.CommandLine.Parameters;
       "Shows and changes a running cluster's nodes, shards, sites and settings.",
       "Every change can be interrupted; the same command continues it."
     },
-    subcommands = {ShowCommand.class, ReplaceCommand.class})
+    subcommands = {ShowCommand.class, ReplaceCommand.class, GrowShardsCommand.class})
 public final class TopologyCommand {
   private static final String HOST_DESCRIPTION =
       "A new machine, as '[central:ZONE] HOST [HTTP_PORT RPC_PORT]'; once per node. Not for a local cluster.";

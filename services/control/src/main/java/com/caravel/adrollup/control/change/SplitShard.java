@@ -43,7 +43,10 @@ public record SplitShard(int shardId, List<NodeSpec> nodes) implements TopologyC
     }
     List<Shard> children = topology.getChildren(parent);
     if (children.isEmpty()) {
-      return addChildren(topology, parent);
+      int firstId = topology.getNextShardId();
+      return new Step.Publish(
+          createChildren(topology, parent).build(),
+          "Adding shards %d and %d".formatted(firstId, firstId + 1));
     }
     List<String> childNodes =
         children.stream().flatMap(child -> child.replicas().stream()).toList();
@@ -53,7 +56,8 @@ public record SplitShard(int shardId, List<NodeSpec> nodes) implements TopologyC
         : removeParent(observation, parent, childNodes);
   }
 
-  private Step addChildren(Topology topology, Shard parent) {
+  /** Returns a builder of the version in which the children of parent join. */
+  TopologyBuilder createChildren(Topology topology, Shard parent) {
     Shard grandparent = topology.findParent(parent);
     if (grandparent != null) {
       throw TopologyRules.createConflict(
@@ -88,9 +92,7 @@ public record SplitShard(int shardId, List<NodeSpec> nodes) implements TopologyC
                 settings, RetentionSettings.INHERITING_SHARDS, firstId + (long) index);
       }
     }
-    return new Step.Publish(
-        builder.setSettings(settings).build(),
-        "Adding shards %d and %d".formatted(firstId, firstId + 1));
+    return builder.setSettings(settings);
   }
 
   private Step activateChildren(
