@@ -60,7 +60,12 @@ final class AxisCodes {
     return depth == 0 ? 1 : parentCodes[depth - 1].length;
   }
 
-  /** Returns the code of the prefix of {@code targetDepth} of a tuple of {@code depth}. */
+  /** Returns the code at {@code depth - 1} of each code at {@code depth}. Nobody modifies it. */
+int[] getParentCodes(int depth) {
+return parentCodes[depth - 1];
+}
+
+/** Returns the code of the prefix of {@code targetDepth} of a tuple of {@code depth}. */
   int getPrefixCode(int code, int depth, int targetDepth) {
     int prefixCode = code;
     for (int level = depth; level > targetDepth; level--) {

@@ -48,17 +48,17 @@ final class LargeRollupWriter {
   }
 
   /**
-   * Writes the rollup of {@code source}, whose codes have {@code depths} once {@code keyMapper} has
+   * Writes the rollup of {@code source}, whose codes have {@code depths} once {@code shortener} has
    * changed them. {@code heavyKeys} is offered all keys.
    */
   Result writeRollup(
       List<Integer> depths,
-      PackedRows source,
-      Consumer<Rows> keyMapper,
+      RowSet source,
+      KeyShortener shortener,
       @Nullable HeavyKeys heavyKeys)
       throws IOException {
     Job job = new Job(new TileCutter(layout, depths, limits.tileKeyCount()), heavyKeys);
-    job.writePart(source, keyMapper, 0);
+    job.writePart(source, shortener, 0);
     return new Result(
         new Rollup(
             writer.writeRows(job.indexRows),
@@ -70,22 +70,51 @@ final class LargeRollupWriter {
         job.entries);
   }
 
-  /** Passes the blocks that {@code tasks} claims to {@code visitor}. */
-  private void visitBlocks(
-      PackedRows source, Consumer<Rows> keyMapper, IntSupplier tasks, RowSet.ChunkVisitor visitor)
-      throws IOException {
-    PackedRows.Codec codec = new PackedRows.Codec(layout.stride);
-    for (int task = tasks.getAsInt(); task >= 0; task = tasks.getAsInt()) {
-      int end = Math.min(source.countBlocks(), (task + 1) * BLOCKS_PER_TASK);
-      for (int index = task * BLOCKS_PER_TASK; index < end; index++) {
-        Rows chunk = codec.readChunk(source, index);
-        keyMapper.accept(chunk);
-        visitor.visitChunk(chunk);
-      }
-    }
-  }
+  /**
+ * Returns the rows of {@code source} with shortened keys, of which most equal ones are summed. Each thread sums until its buffer is full.
+ */
+PackedRows combineRows(RowSet source, KeyShortener shortener, long expectedCount) throws IOException {
+PackedRows combined = new PackedRows(new BlockStore(scratch), layout);
+long maxCount = limits.getMaxDenseRowCount(layout.stride) / 2;
+runPass(source, (partWriter, tasks) -> {
+RowCombiner combiner = partWriter.combiner;
+combiner.clearRows(partWriter.buffer, Math.min(maxCount, expectedCount));
+visitBatches(source, partWriter.batch, tasks, batch -> {
+combiner.addBatch(shortener.shortenKeys(batch));
+if (combiner.getRowCount() > maxCount) {
+partWriter.codec.writeRows(combiner.getRows(), combined);
+combiner.clearRows(partWriter.buffer, maxCount);
+}
+});
+partWriter.codec.writeRows(combiner.getRows(), combined);
+});
+return combined;
+}
 
-  /** One rollup. Its monitor guards the file and the index. */
+private interface PassAction {
+void run(PartWriter partWriter, IntSupplier tasks) throws IOException;
+}
+
+private interface BatchVisitor {
+void visitBatch(ColumnBatch batch) throws IOException;
+}
+
+/** Runs {@code action} on some threads, whose tasks together are all of {@code source}. */
+private void runPass(RowSet source, PassAction action) throws IOException {
+SharedTasks.runAll(helpers, Math.ceilDiv(source.countBatches(), BLOCKS_PER_TASK), tasks -> useWriter(partWriter -> action.run(partWriter, tasks)));
+}
+
+/** Loads the blocks that {@code tasks} claims into {@code batch}, and passes them to visitor. */
+private static void visitBatches(RowSet source, ColumnBatch batch, IntSupplier tasks, BatchVisitor visitor) throws IOException {
+for (int task = tasks.getAsInt(); task >= 0; task = tasks.getAsInt()) {
+int end = Math.min(source.countBatches(), (task + 1) * BLOCKS_PER_TASK);
+for (int index = task * BLOCKS_PER_TASK; index < end; index++) {
+visitor.visitBatch(batch.loadBatch(source, index));
+}
+}
+}
+
+/** One rollup. Its monitor guards the file and the index. */
   private final class Job {
     final PackedRows entries = new PackedRows(new BlockStore(scratch), layout);
     final List<long[]> indexRows = new ArrayList<>();
@@ -101,34 +130,25 @@ final class LargeRollupWriter {
     /**
      * Writes {@code source}, which the levels of cuts before {@code firstLevel} have left whole.
      */
-    void writePart(PackedRows source, Consumer<Rows> keyMapper, int firstLevel) throws IOException {
-      int taskCount = Math.ceilDiv(source.countBlocks(), BLOCKS_PER_TASK);
+    void writePart(RowSet source, KeyShortener shortener, int firstLevel) throws IOException {
       TileCutter.Sample sample = cutter.createSample(source.count());
-      SharedTasks.runAll(
-          helpers, taskCount, tasks -> visitBlocks(source, keyMapper, tasks, sample::addRows));
-      TileCutter.Cuts cuts = cutter.findCuts(sample, firstLevel);
+runPass(source, (partWriter, tasks) -> visitBatches(source, partWriter.cutBuffers.keys, tasks, batch -> sample.addKeys(shortener.shortenKeys(batch), partWriter.cutBuffers)));
+TileCutter.Cuts cuts = cutter.findCuts(sample, firstLevel);
       if (cuts == null) {
-        useWriter(partWriter -> partWriter.writeTile(this, source, keyMapper));
+        useWriter(partWriter -> partWriter.writeTile(this, source, shortener));
         return;
       }
       List<PackedRows> parts = RowScatter.createTargets(cuts.countParts(), layout, scratch);
-      SharedTasks.runAll(
-          helpers,
-          taskCount,
-          tasks -> {
-            RowScatter scatter = new RowScatter(parts, layout.stride);
-            visitBlocks(
-                source,
-                keyMapper,
-                tasks,
-                chunk -> {
-                  for (long row = 0; row < chunk.count(); row++) {
-                    scatter.addRow(cuts.findPart(chunk, row), chunk, row);
-                  }
-                });
-            scatter.flushBuffers();
-          });
-      writeParts(parts, cuts.level + 1);
+      runPass(source, (partWriter, tasks) -> {
+RowScatter scatter = new RowScatter(parts, layout.stride);
+int[] targets = partWriter.cutBuffers.parts;
+visitBatches(source, partWriter.batch, tasks, batch -> {
+var _ = cuts.findParts(shortener.shortenKeys(batch), targets);
+scatter.addRows(batch, targets);
+});
+scatter.flushBuffers();
+});
+writeParts(parts, cuts.level + 1);
       parts.forEach(PackedRows::releaseRows);
     }
 
@@ -136,7 +156,7 @@ final class LargeRollupWriter {
       List<PackedRows> denseParts = new ArrayList<>();
       for (PackedRows part : parts) {
         if (part.count() > limits.getMaxDenseRowCount(layout.stride)) {
-          writePart(part, _ -> {}, level);
+          writePart(part, KeyShortener.createIdentity(layout), level);
         } else if (part.count() > 0) {
           denseParts.add(part);
         }
@@ -175,7 +195,10 @@ final class LargeRollupWriter {
   /** One thread's buffers. */
   private final class PartWriter {
     final DenseBuffer buffer = new DenseBuffer(scratch, layout.stride);
-    private final DenseBuffer spare = new DenseBuffer(scratch, layout.stride);
+    final ColumnBatch batch = new ColumnBatch(layout.stride);
+final RowCombiner combiner = new RowCombiner(layout, buffer);
+final TileCutter.Buffers cutBuffers = new TileCutter.Buffers(layout);
+private final DenseBuffer spare = new DenseBuffer(scratch, layout.stride);
     private final ByteOutput blocks = new ByteOutput();
     private final RollupWriter rollupWriter =
         new RollupWriter(layout, limits, new BlockWriter(blocks));
@@ -190,27 +213,12 @@ final class LargeRollupWriter {
     }
 
     /** Writes many rows of few keys, which it sums as it reads them. */
-    void writeTile(Job job, PackedRows source, Consumer<Rows> keyMapper) throws IOException {
-      int firstSum = layout.keyWordCount + 1;
-      TileKeys entries = new TileKeys(firstSum);
-      entries.clearKeys(limits.tileKeyCount());
-      source.visitChunks(
-          chunk -> {
-            keyMapper.accept(chunk);
-            Rows sums = buffer.reserveRows(entries.size() + chunk.count(), entries.size());
-            for (long row = 0; row < chunk.count(); row++) {
-              int newId = entries.size();
-              int id = entries.internKey(chunk, row);
-              if (id == newId) {
-                chunk.copyRow(row, sums, id);
-                continue;
-              }
-              for (int word = firstSum; word < layout.stride; word++) {
-                sums.setWord(id, word, sums.getWord(id, word) + chunk.getWord(row, word));
-              }
-            }
-          });
-      writeRows(job, buffer.reserveRows(entries.size(), entries.size()), job.cutter.countLevels());
+    void writeTile(Job job, RowSet source, KeyShortener shortener) throws IOException {
+      combiner.clearRows(buffer, limits.tileKeyCount());
+for (int index = 0; index < source.countBatches(); index++) {
+combiner.addBatch(shortener.shortenKeys(batch.loadBatch(source, index)));
+}
+writeRows(job, combiner.getRows(), job.cutter.countLevels());
     }
   }
 }

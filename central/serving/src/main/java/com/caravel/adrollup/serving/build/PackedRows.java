@@ -41,7 +41,8 @@ final class PackedRows implements RowSet {
     return count;
   }
 
-  int countBlocks() {
+  @Override
+public int countBatches() {
     return blocks.size();
   }
 
@@ -91,11 +92,8 @@ final class PackedRows implements RowSet {
         int rowCount = (int) Math.min(MAX_BLOCK_ROW_COUNT, rows.count() - start);
         ensureCapacity(rowCount);
         for (int word = 0; word < stride; word++) {
-          long[] column = columns[word];
-          for (int row = 0; row < rowCount; row++) {
-            column[row] = rows.getWord(start + row, word);
-          }
-        }
+          rows.readColumn(start, rowCount, word, columns[word]);
+}
         writeColumns(columns, rowCount, target);
       }
     }
@@ -109,9 +107,7 @@ final class PackedRows implements RowSet {
       long[] column = columns[0];
       for (int word = 0; word < stride; word++) {
         block.readLongs(word, 0, rowCount, column);
-        for (int row = 0; row < rowCount; row++) {
-          chunk.setWord(row, word, column[row]);
-        }
+        chunk.writeColumn(0, rowCount, word, column);
       }
       return chunk;
     }

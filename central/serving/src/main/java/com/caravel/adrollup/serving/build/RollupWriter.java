@@ -15,6 +15,7 @@ final class RollupWriter {
 
   private final LeafWriter leafWriter;
   private final TileKeys keys;
+private final TileCutter.Buffers cutBuffers;
   private final List<long[]> indexRows = new ArrayList<>();
 
   /** The sums of one leaf and slot, key by key, and the keys that have some. */
@@ -37,6 +38,7 @@ final class RollupWriter {
 
     leafWriter = new LeafWriter(writer, layout.typeCount, layout.sumCount);
     keys = new TileKeys(layout.keyWordCount);
+cutBuffers = new TileCutter.Buffers(layout);
     sums = new long[Leaf.MAX_KEY_COUNT * layout.sumCount];
     keyTotals = new long[sums.length];
     leafCodes = new long[layout.axes.size()][Leaf.MAX_KEY_COUNT];
@@ -59,7 +61,7 @@ final class RollupWriter {
     indexRows.clear();
     keyCount = 0;
     entryCount = 0;
-    cutter.cutRows(rows, spare, firstLevel, (tile, tileSpare) -> writeTile(tile, tileSpare, rows));
+    cutter.cutRows(rows, spare, firstLevel, cutBuffers, (tile, tileSpare) -> writeTile(tile, tileSpare, rows));
     return new Leaves(List.copyOf(indexRows), keyCount, entryCount);
   }
 
@@ -122,9 +124,7 @@ final class RollupWriter {
       int id = (int) (word >>> Integer.SIZE);
       long targetRow = cursors[firstBuckets[id] + (int) word]++;
       target.setWord(targetRow, slotWord, keyIndexes[id]);
-      for (int index = slotWord + 1; index < layout.stride; index++) {
-        target.setWord(targetRow, index, tile.getWord(row, index));
-      }
+      tile.copySums(row, slotWord + 1, target, targetRow);
     }
     return cursors;
   }

@@ -78,38 +78,31 @@ final class RowLayout {
     return (word & ~(masks[axis] << shifts[axis])) | ((long) code << shifts[axis]);
   }
 
-  int getTypeIndex(Rows rows, long row) {
-    return (int) rows.getWord(row, keyWordCount) / cellCount;
+  int getTypeIndex(long slot) {
+return (int) slot / cellCount;
   }
 
-  /** Replaces the codes of {@code rows}, which have {@code depths}, by those of their prefixes. */
-  void shortenKeys(Rows rows, int[] depths, int[] targetDepths) {
-    for (int index = 0; index < keyWordCount; index++) {
-      int word = index;
-      long mask = 0;
-      for (int axis = 0; axis < words.length; axis++) {
-        mask |= words[axis] == word && targetDepths[axis] > 0 ? masks[axis] << shifts[axis] : 0;
-      }
-      int[] shortenedAxes =
-          IntStream.range(0, words.length)
-              .filter(
-                  axis ->
-                      words[axis] == word
-                          && targetDepths[axis] > 0
-                          && targetDepths[axis] < depths[axis])
-              .toArray();
-      for (long row = 0; row < rows.count(); row++) {
-        long key = rows.getWord(row, word) & mask;
-        for (int axis : shortenedAxes) {
-          key =
-              setCode(
-                  key,
-                  axis,
-                  axes.get(axis)
-                      .getPrefixCode(getCode(key, axis), depths[axis], targetDepths[axis]));
-        }
-        rows.setWord(row, word, key);
-      }
-    }
-  }
+/** Returns {@code word} with all bits of the code of {@code axis} set. */
+long fillCode(long word, int axis) {
+return word | (masks[axis] << shifts[axis]);
+}
+
+/** Replaces the code of {@code axis} in each of {@code keys} by its element of {@code newCodes}. */
+void translateCodes(long[] keys, int count, int axis, int[] newCodes) {
+int shift = shifts[axis];
+long mask = masks[axis];
+for (int row = 0; row < count; row++) {
+long code = (keys[row] >>> shift) & mask;
+keys[row] ^= (code ^ newCodes[(int) code]) << shift;
+}
+}
+
+/** Writes the code of {@code axis} in each of {@code keys} to {@code codes}. */
+void readCodes(long[] keys, int count, int axis, int[] codes) {
+int shift = shifts[axis];
+long mask = masks[axis];
+for (int row = 0; row < count; row++) {
+codes[row] = (int) ((keys[row] >>> shift) & mask);
+}
+}
 }

@@ -1,4 +1,5 @@
 package com.caravel.adrollup.serving.build;
+import com.caravel.adrollup.serving.table.StoredSum;
 
 import java.io.IOException;
 import java.util.List;
@@ -16,11 +17,11 @@ final class RowScatter {
   private final int stride;
   private final int blockRowCount;
 
-  /** By target, its buffered rows one after another. */
-  private final long[][] buffers;
+  /** By target and word, the buffered rows. */
+private final long[][][] buffers;
 
   private final int[] rowCounts;
-  private final long[][] columns;
+  
 
   RowScatter(List<PackedRows> targets, int stride) {
     this.targets = targets;
@@ -31,9 +32,9 @@ final class RowScatter {
             BUFFERED_ROW_COUNT / targets.size(),
             MIN_BLOCK_ROW_COUNT,
             PackedRows.MAX_BLOCK_ROW_COUNT);
-    buffers = new long[targets.size()][0];
+    buffers = new long[targets.size()][0][];
     rowCounts = new int[targets.size()];
-    columns = new long[stride][blockRowCount];
+    
   }
 
   /** Returns {@code count} empty targets that share their scratch space. */
@@ -42,21 +43,34 @@ final class RowScatter {
     return Stream.generate(() -> new PackedRows(store, layout)).limit(count).toList();
   }
 
-  void addRow(int target, Rows rows, long row) throws IOException {
-    if (buffers[target].length == 0) {
-      buffers[target] = new long[blockRowCount * stride];
-    }
-    long[] buffer = buffers[target];
-    int offset = rowCounts[target] * stride;
-    for (int word = 0; word < stride; word++) {
-      buffer[offset + word] = rows.getWord(row, word);
-    }
-    if (++rowCounts[target] == blockRowCount) {
-      flushBuffer(target);
-    }
-  }
+  /** Appends each row of {@code batch} to the target that has its element of {@code indexes}, or to none if that is -1. */
+void addRows(ColumnBatch batch, int[] indexes) throws IOException {
+long[][] columns = batch.columns;
+for (int row = 0; row < batch.getRowCount(); row++) {
+int target = indexes[row];
+if (target < 0) {
+continue;
+} else if (buffers[target].length == 0) {
+buffers[target] = new long[stride][blockRowCount];
+}
+long[][] buffer = buffers[target];
+int position = rowCounts[target]++;
+// Starting a loop takes longer than copying the words that every layout has.
+buffer[0][position] = columns[0][row];
+buffer[1][position] = columns[1][row];
+buffer[2][position] = columns[2][row];
+buffer[3][position] = columns[3][row];
+buffer[4][position] = columns[4][row];
+for (int word = 2 + StoredSum.BUILT_IN_COUNT; word < stride; word++) {
+buffer[word][position] = columns[word][row];
+}
+if (position + 1 == blockRowCount) {
+flushBuffer(target);
+}
+}
+}
 
-  void flushBuffers() throws IOException {
+void flushBuffers() throws IOException {
     for (int target = 0; target < buffers.length; target++) {
       if (rowCounts[target] > 0) {
         flushBuffer(target);
@@ -65,15 +79,7 @@ final class RowScatter {
   }
 
   private void flushBuffer(int target) throws IOException {
-    long[] buffer = buffers[target];
-    int rowCount = rowCounts[target];
-    for (int word = 0; word < stride; word++) {
-      long[] column = columns[word];
-      for (int row = 0; row < rowCount; row++) {
-        column[row] = buffer[row * stride + word];
-      }
-    }
-    codec.writeColumns(columns, rowCount, targets.get(target));
-    rowCounts[target] = 0;
+    codec.writeColumns(buffers[target], rowCounts[target], targets.get(target));
+rowCounts[target] = 0;
   }
 }

@@ -6,6 +6,9 @@ import java.io.IOException;
 sealed interface RowSet permits Rows, PackedRows {
   long count();
 
+/** Returns the number of parts that a {@link ColumnBatch} can load. */
+int countBatches();
+
   /** Passes consecutive ranges of the rows to {@code visitor}. Only packed rows pass copies. */
   void visitChunks(ChunkVisitor visitor) throws IOException;
 
@@ -14,8 +17,8 @@ sealed interface RowSet permits Rows, PackedRows {
     void visitChunk(Rows chunk) throws IOException;
   }
 
-  /** Tests one row of a chunk. */
-  interface RowPredicate {
-    boolean acceptsRow(Rows chunk, long row);
-  }
+  /** Tests one row of a batch. */
+interface RowPredicate {
+boolean acceptsRow(long[][] columns, int row);
+}
 }

@@ -273,13 +273,13 @@ public final class TableFileBuilder implements Closeable {
     }
     long[] cursors = new long[totals.size()];
     StagedReader reader = new StagedReader(layout);
-    for (int index = 0; index < stagedRows.countBlocks(); index++) {
-      Rows chunk = reader.readChunk(index);
-      for (int row = 0; row < chunk.count(); row++) {
-        int section = reader.sections[row];
-        chunk.copyRow(row, sections.get(section), cursors[section]++);
-      }
-    }
+    for (int index = 0; index < stagedRows.countBatches(); index++) {
+      ColumnBatch batch = reader.readBatch(index);
+for (int row = 0; row < batch.getRowCount(); row++) {
+int section = reader.sections[row];
+sections.get(section).setRow(cursors[section]++, batch.columns, row);
+}
+}
     return sections;
   }
 
@@ -288,16 +288,13 @@ public final class TableFileBuilder implements Closeable {
     List<PackedRows> sections = RowScatter.createTargets(totals.size(), layout, scratch);
     SharedTasks.runAll(
         helpers,
-        stagedRows.countBlocks(),
+        stagedRows.countBatches(),
         tasks -> {
           StagedReader reader = new StagedReader(layout);
           RowScatter scatter = new RowScatter(sections, layout.stride);
           for (int index = tasks.getAsInt(); index >= 0; index = tasks.getAsInt()) {
-            Rows chunk = reader.readChunk(index);
-            for (int row = 0; row < chunk.count(); row++) {
-              scatter.addRow(reader.sections[row], chunk, row);
-            }
-          }
+            scatter.addRows(reader.readBatch(index), reader.sections);
+}
           scatter.flushBuffers();
         });
     return sections;
@@ -305,45 +302,37 @@ public final class TableFileBuilder implements Closeable {
 
   /** Gives staged rows their final codes. Not thread-safe. */
   private final class StagedReader {
-    /** The section of each row of the last chunk. */
-    final int[] sections;
+/** The section of each row of the last batch. */
+final int[] sections = new int[ColumnBatch.MAX_ROW_COUNT];
 
-    private final RowLayout layout;
-    private final Block block = new Block();
-    private final int[] ids;
-    private final long[] words;
-    private final Rows buffer;
+private final RowLayout layout;
+private final Block block = new Block();
+private final int[] ids = new int[ColumnBatch.MAX_ROW_COUNT];
+private final ColumnBatch batch;
 
-    StagedReader(RowLayout layout) {
-      this.layout = layout;
-      int capacity = Math.clamp(stagedRows.count(), 1, PackedRows.MAX_BLOCK_ROW_COUNT);
-      sections = new int[capacity];
-      ids = new int[capacity];
-      words = new long[capacity];
-      buffer = Rows.allocateChunk(layout.stride, capacity);
-    }
+StagedReader(RowLayout layout) {
+this.layout = layout;
+batch = new ColumnBatch(layout.stride);
+}
 
-    Rows readChunk(int index) {
-      int count = stagedRows.loadBlock(index, block).getRowCount();
-      Rows chunk = buffer.sliceRows(0, count);
-      block.readInts(ADVERTISER_COLUMN, sections);
-      for (int word = 0; word < layout.stride; word++) {
-        int sum = word - layout.keyWordCount - 1;
-        if (word < layout.keyWordCount) {
-          readKeys(word, count);
-        } else if (sum < 0) {
-          block.readLongs(SLOT_COLUMN, 0, count, words);
-        } else {
-          readSums(layout.sums.get(sum), count);
-        }
-        for (int row = 0; row < count; row++) {
-          chunk.setWord(row, word, words[row]);
-        }
-      }
-      return chunk;
-    }
+ColumnBatch readBatch(int index) {
+int count = stagedRows.loadBlock(index, block).getRowCount();
+batch.setRowCount(count);
+block.readInts(ADVERTISER_COLUMN, sections);
+for (int word = 0; word < layout.stride; word++) {
+int sum = word - layout.keyWordCount - 1;
+if (word < layout.keyWordCount) {
+readKeys(word, count, batch.columns[word]);
+} else if (sum < 0) {
+block.readLongs(SLOT_COLUMN, 0, count, batch.columns[word]);
+} else {
+readSums(layout.sums.get(sum), count, batch.columns[word]);
+}
+}
+return batch;
+}
 
-    private void readSums(StoredSum sum, int count) {
+    private void readSums(StoredSum sum, int count, long[] words) {
       int column = FIRST_AXIS_COLUMN + axes.size() + sum.number();
       if (column >= block.getColumnCount()) {
         Arrays.fill(words, 0, count, 0);
@@ -355,7 +344,7 @@ public final class TableFileBuilder implements Closeable {
       }
     }
 
-    private void readKeys(int word, int count) {
+    private void readKeys(int word, int count, long[] words) {
       Arrays.fill(words, 0, count, 0);
       for (int axis = 0; axis < axes.size(); axis++) {
         if (layout.getWord(axis) == word) {

@@ -23,7 +23,18 @@ final class TileCutter {
     void acceptTile(Rows tile, Rows spare) throws IOException;
   }
 
-  private final RowLayout layout;
+  /** One thread's working memory. */
+static final class Buffers {
+final ColumnBatch keys;
+final long[] hashes = new long[ColumnBatch.MAX_ROW_COUNT];
+final int[] parts = new int[ColumnBatch.MAX_ROW_COUNT];
+
+Buffers(RowLayout layout) {
+keys = new ColumnBatch(layout.keyWordCount);
+}
+}
+
+private final RowLayout layout;
   private final List<Integer> depths;
   private final int tileKeyCount;
 
@@ -46,11 +57,11 @@ final class TileCutter {
    * Passes the tiles of {@code rows} to the consumer, by the cuts from {@code firstLevel} on.
    * {@code spare} has the same length.
    */
-  void cutRows(Rows rows, Rows spare, int firstLevel, TileConsumer consumer) throws IOException {
+  void cutRows(Rows rows, Rows spare, int firstLevel, Buffers buffers, TileConsumer consumer) throws IOException {
     Cuts cuts = null;
     if (rows.count() > tileKeyCount && firstLevel < cutAxes.length) {
       Sample sample = createSample(rows.count());
-      sample.addRows(rows);
+      for (int index = 0; index < rows.countBatches(); index++) { sample.addKeys(buffers.keys.loadBatch(rows, index), buffers); }
       cuts = findCuts(sample, firstLevel);
     }
     if (cuts == null) {
@@ -58,9 +69,9 @@ final class TileCutter {
       return;
     }
     long start = 0;
-    for (long end : scatterRows(rows, spare, cuts)) {
+    for (long end : scatterRows(rows, spare, cuts, buffers)) {
       if (end > start) {
-        cutRows(spare.sliceRows(start, end), rows.sliceRows(start, end), cuts.level + 1, consumer);
+        cutRows(spare.sliceRows(start, end), rows.sliceRows(start, end), cuts.level + 1, buffers, consumer);
       }
       start = end;
     }
@@ -120,21 +131,30 @@ final class TileCutter {
   }
 
   /** Copies the rows to {@code target} in order of their parts, and returns the parts' ends. */
-  private static long[] scatterRows(Rows rows, Rows target, Cuts cuts) {
-    long[] cursors = new long[cuts.countParts() + 1];
-    for (long row = 0; row < rows.count(); row++) {
-      cursors[1 + cuts.findPart(rows, row)]++;
-    }
-    for (int part = 1; part < cursors.length; part++) {
-      cursors[part] += cursors[part - 1];
-    }
-    for (long row = 0; row < rows.count(); row++) {
-      rows.copyRow(row, target, cursors[cuts.findPart(rows, row)]++);
-    }
-    return cursors;
-  }
+  private static long[] scatterRows(Rows rows, Rows target, Cuts cuts, Buffers buffers) {
+long[] cursors = new long[cuts.countParts() + 1];
+int[] parts = buffers.parts;
+for (int batch = 0; batch < rows.countBatches(); batch++) {
+int count = cuts.findParts(buffers.keys.loadBatch(rows, batch), parts);
+for (int index = 0; index < count; index++) {
+cursors[1 + parts[index]]++;
+}
+}
+for (int part = 1; part < cursors.length; part++) {
+cursors[part] += cursors[part - 1];
+}
+long start = 0;
+for (int batch = 0; batch < rows.countBatches(); batch++) {
+int count = cuts.findParts(buffers.keys.loadBatch(rows, batch), parts);
+for (int index = 0; index < count; index++) {
+rows.copyRow(start + index, target, cursors[parts[index]]++);
+}
+start += count;
+}
+return cursors;
+}
 
-  /** About one in {@link #step} of the distinct keys of some rows. Threads may add rows at once. */
+/** About one in {@link #step} of the distinct keys of some rows. Threads may add rows at once. */
   final class Sample {
     private final long step;
     private final TileKeys keys = new TileKeys(layout.keyWordCount);
@@ -144,25 +164,23 @@ final class TileCutter {
       keys.clearKeys(SAMPLED_KEYS_PER_TILE);
     }
 
-    void addRows(Rows rows) {
-      for (long row = 0; row < rows.count(); row++) {
-        long hash = 0;
-        for (int word = 0; word < layout.keyWordCount; word++) {
-          long key = hash ^ rows.getWord(row, word);
-          hash = (key ^ (key >>> 31)) * 0x9E3779B97F4A7C15L;
-          hash = (hash ^ (hash >>> 29)) * 0xD6E8FEB86659FD93L;
-        }
-        if (((hash >>> 32) & (step - 1)) == 0) {
-          addKey(rows, row);
-        }
-      }
-    }
+    void addKeys(ColumnBatch batch, Buffers buffers) {
+long[] hashes = buffers.hashes;
+int[] rows = buffers.parts;
+batch.hashRows(layout.keyWordCount, hashes);
+int count = 0;
+for (int row = 0; row < batch.getRowCount(); row++) {
+rows[count] = row;
+count += (int) ((((hashes[row] >>> Integer.SIZE) & (step - 1)) - 1) >>> (Long.SIZE - 1));
+}
+synchronized (this) {
+for (int index = 0; index < count; index++) {
+keys.addKey(batch.columns, rows[index]);
+}
+}
+}
 
-    private synchronized void addKey(Rows rows, long row) {
-      var _ = keys.internKey(rows, row);
-    }
-
-    /** Returns each key's code, ascending. */
+/** Returns each key's code, ascending. */
     private int[] listCodes(int axis) {
       int[] codes = new int[keys.size()];
       Arrays.setAll(codes, id -> layout.getCode(keys.getWord(id, layout.getWord(axis)), axis));
@@ -178,30 +196,37 @@ final class TileCutter {
     private final int word;
     private final int partCount;
 
-    /** The first code of each part but the first, padded to a power of 2. */
-    private final int[] bounds;
+private final int minCode;
 
-    private Cuts(int level, int[] firstCodes) {
-      this.level = level;
-      axis = cutAxes[level];
-      word = layout.getWord(axis);
-      partCount = firstCodes.length + 1;
-      bounds = Arrays.copyOf(firstCodes, 2 * Integer.highestOneBit(firstCodes.length));
-      Arrays.fill(bounds, firstCodes.length, bounds.length, Integer.MAX_VALUE);
-    }
+/** The part of each code from the one before the first cut, to the last cut. */
+private final int[] partsByCode;
 
-    int countParts() {
-      return partCount;
-    }
+private Cuts(int level, int[] firstCodes) {
+this.level = level;
+axis = cutAxes[level];
+word = layout.getWord(axis);
+partCount = firstCodes.length + 1;
+minCode = firstCodes[0] - 1;
+partsByCode = new int[firstCodes[firstCodes.length - 1] - minCode + 1];
+for (int part = 1; part < partCount; part++) {
+int end = part < firstCodes.length ? firstCodes[part] - minCode : partsByCode.length;
+Arrays.fill(partsByCode, firstCodes[part - 1] - minCode, end, part);
+}
+}
 
-    /** Counts the bounds that are at most the row's code, without branches. */
-    int findPart(Rows rows, long row) {
-      int code = layout.getCode(rows.getWord(row, word), axis);
-      int part = 0;
-      for (int step = bounds.length / 2; step > 0; step /= 2) {
-        part += step & ~((code - bounds[part + step - 1]) >> (Integer.SIZE - 1));
-      }
-      return part;
-    }
-  }
+int countParts() {
+return partCount;
+}
+
+/** Writes the part of each row to {@code parts}, and returns the number of rows. */
+int findParts(ColumnBatch batch, int[] parts) {
+int count = batch.getRowCount();
+layout.readCodes(batch.columns[word], count, axis, parts);
+int maxIndex = partsByCode.length - 1;
+for (int row = 0; row < count; row++) {
+parts[row] = partsByCode[Math.min(maxIndex, Math.max(0, parts[row] - minCode))];
+}
+return count;
+}
+}
 }

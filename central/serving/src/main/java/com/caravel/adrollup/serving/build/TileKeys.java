@@ -38,18 +38,27 @@ final class TileKeys {
 
   /** Returns the id of the key of {@code row}. Ids are consecutive. */
   int internKey(Rows rows, long row) {
-    loadKey(rows, row);
-    return internLoadedKey();
-  }
+if (wordCount == 1) {
+return internWord(rows.getWord(row, 0));
+}
+loadKey(rows, row);
+return internLoadedKey();
+}
 
-  void addKey(long[] words) {
+/** Adds the key that {@code columns} have at {@code index}. */
+void addKey(long[][] columns, int index) {
+loadKey(columns, index);
+var _ = internLoadedKey();
+}
+
+void addKey(long[] words) {
     System.arraycopy(words, 0, keys, size * wordCount, wordCount);
     var _ = internLoadedKey();
   }
 
-  boolean containsKey(Rows rows, long row) {
-    loadKey(rows, row);
-    return slots[findSlot(size)] != 0;
+  boolean containsKey(long[][] columns, int index) {
+loadKey(columns, index);
+return slots[findSlot(size)] != 0;
   }
 
   long[] copyKey(int id) {
@@ -73,9 +82,28 @@ final class TileKeys {
     }
   }
 
-  private int internLoadedKey() {
-    int slot = findSlot(size);
-    if (slots[slot] != 0) {
+  private void loadKey(long[][] columns, int index) {
+for (int word = 0; word < wordCount; word++) {
+keys[size * wordCount + word] = columns[word][index];
+}
+}
+
+private int internWord(long key) {
+keys[size] = key;
+int slot = findFirstSlot(mixWord(key));
+while (slots[slot] != 0 && keys[slots[slot] - 1] != key) {
+slot = (slot + 1) & slotMask;
+}
+return useSlot(slot);
+}
+
+private int internLoadedKey() {
+return useSlot(findSlot(size));
+}
+
+/** Returns the id in {@code slot}, which gets the key after the last one if it is empty. */
+private int useSlot(int slot) {
+if (slots[slot] != 0) {
       return slots[slot] - 1;
     }
     slots[slot] = ++size;
@@ -100,17 +128,24 @@ final class TileKeys {
   private int findSlot(int id) {
     long hash = 0;
     for (int word = 0; word < wordCount; word++) {
-      long key = hash ^ getWord(id, word);
-      hash = (key ^ (key >>> Integer.SIZE)) * 0xD6E8FEB86659FD93L;
-    }
-    int slot = (int) (hash >>> 40) & slotMask;
-    while (slots[slot] != 0 && !areEqual(slots[slot] - 1, id)) {
+      hash = mixWord(hash ^ getWord(id, word));
+}
+int slot = findFirstSlot(hash);
+while (slots[slot] != 0 && !areEqual(slots[slot] - 1, id)) {
       slot = (slot + 1) & slotMask;
     }
     return slot;
   }
 
-  private boolean areEqual(int id, int otherId) {
+  private static long mixWord(long word) {
+return (word ^ (word >>> Integer.SIZE)) * 0xD6E8FEB86659FD93L;
+}
+
+private int findFirstSlot(long hash) {
+return (int) (hash >>> 40) & slotMask;
+}
+
+private boolean areEqual(int id, int otherId) {
     long difference = getWord(id, 0) ^ getWord(otherId, 0);
     for (int word = 1; word < wordCount; word++) {
       difference |= getWord(id, word) ^ getWord(otherId, word);
