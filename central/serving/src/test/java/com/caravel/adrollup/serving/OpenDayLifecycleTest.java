@@ -5,10 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.serving.lifecycle.TableManifest;
+import com.caravel.adrollup.serving.table.ServingTable;
+import com.caravel.adrollup.serving.table.TableFile;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.Retention;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +69,83 @@ class OpenDayLifecycleTest {
     assertThat(cluster.sumStatuses(ServingStatus::buildCount))
         .isEqualTo(buildCount + TABLES_PER_RANGE);
     assertThat(cluster.sumStatuses(ServingStatus::corruptCount)).isZero();
+  }
+
+  @Test
+  void rangesAndTheSealedDayAreJoinedFromTheirPartsUnlessTheRowsDiffer() {
+    cluster.foldEvents(createEvents(4 * PERIOD_EVENT_COUNT));
+    runPeriods(3);
+    settleTables();
+    assertThat(listManifests()).noneMatch(manifest -> manifest.sourceNodes().isEmpty());
+    Event corrected =
+        cluster.getWinningEvents().stream()
+            .filter(event -> event.advertiser() == SMALL)
+            .findFirst()
+            .orElseThrow();
+    cluster.foldEvents(
+        List.of(
+            corrected.toBuilder()
+                .setRevision(1)
+                .setCostMicros(-5)
+                .build()
+                .withSavedAtMs(cluster.simulation.getTimeMs())));
+
+    runIdlePeriods(25);
+    settleTables();
+    assertThat(listManifests())
+        .hasSize(TABLES_PER_RANGE)
+        .allMatch(
+            manifest ->
+                manifest.sourceNodes().isEmpty()
+                    != manifest.digests().streamKeys().anyMatch(id -> id == SMALL));
+    assertThat(countShardRows(LARGE)).isZero();
+
+    runIdlePeriods((int) (CLOSING_DELAY_MS / PERIOD_MS));
+    cluster.sealDay(DAY_START_MS, _ -> true);
+    cluster.waitForTables();
+    assertThat(listManifests())
+        .filteredOn(manifest -> manifest.id().key().saved().isSealed())
+        .hasSize(TABLES_PER_RANGE)
+        .allMatch(
+            manifest ->
+                manifest.sourceNodes().isEmpty()
+                    != manifest.digests().streamKeys().anyMatch(id -> id == SMALL));
+    assertThat(countShardRows(LARGE) + countShardRows(SMALL)).isZero();
+    assertThat(cluster.sumStatuses(ServingStatus::corruptCount)).isZero();
+  }
+
+  @Test
+  void aCorruptPartIsNotJoined() throws IOException {
+    runPeriods(3);
+    settleTables();
+    Map.Entry<String, List<String>> part = cluster.listHoldersByFile().entrySet().iterator().next();
+
+    runIdlePeriods(11);
+    for (String holder : part.getValue()) {
+      cluster.corruptFile(holder, part.getKey());
+    }
+    runIdlePeriods(20);
+    settleTables();
+
+    assertThat(listCutoffs()).hasSize(1);
+    assertThat(countShardRows(LARGE) + countShardRows(SMALL)).isZero();
+  }
+
+  private List<TableManifest> listManifests() {
+    List<TableManifest> manifests = new ArrayList<>();
+    cluster
+        .listHoldersByFile()
+        .forEach(
+            (path, holders) -> {
+              try (ServingTable table =
+                  TableFile.open(cluster.getNode(holders.getFirst()).environment().disk(), path)) {
+                manifests.add(
+                    Json.fromBytes(ByteBuffer.wrap(table.getAttachment()), TableManifest.class));
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+    return manifests;
   }
 
   @Test

@@ -8,9 +8,11 @@ import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventBuilder;
 import com.caravel.adrollup.serving.build.BuildLimits;
+import com.caravel.adrollup.serving.build.Fingerprints;
 import com.caravel.adrollup.serving.build.InputRows;
 import com.caravel.adrollup.serving.build.TableFileBuilder;
 import com.caravel.adrollup.serving.build.TableTooLargeException;
+import com.caravel.adrollup.serving.build.TableVerifier;
 import com.caravel.adrollup.serving.table.CorruptTableException;
 import com.caravel.adrollup.serving.table.TableFile;
 import com.caravel.adrollup.serving.table.TablePartition;
@@ -81,6 +83,37 @@ class TableFileTest {
           .usingRecursiveComparison()
           .ignoringFields("indexOffset")
           .isEqualTo(expected.readRollups(expected.listSections(1L).getFirst()).getFirst());
+    }
+  }
+
+  @Test
+  void aJoinHasTheSelectedEventsOfItsPartsAndKnowsOfNegativeOnes() throws IOException {
+    TestEvents plain =
+        new TestEvents(random, TestEvents.Amounts.POSITIVE, false, SPEC.fromMs(), SPEC.toMs());
+    List<Event> all = new ArrayList<>(Stream.generate(plain::createEvent).limit(3_000).toList());
+    // The entry of these two is positive.
+    all.addFirst(all.getFirst().toBuilder().setAdvertiser(1).setCostMicros(9).build());
+    all.addFirst(all.getFirst().toBuilder().setCostMicros(-5).build());
+    List<TableFile> parts =
+        List.of(
+            tables.buildTable(SPEC, all.subList(0, 1_000), TestTables.TINY_LIMITS),
+            tables.buildTable(SPEC, all.subList(1_000, all.size()), TestTables.TINY_LIMITS));
+    Fingerprints fingerprints = new Fingerprints();
+
+    try (TableFileBuilder builder =
+        new TableFileBuilder(tables.disk, "join", SPEC, TestTables.TINY_LIMITS, _ -> {})) {
+      for (TableFile part : parts) {
+        builder.addTable(part, advertiser -> advertiser == 1);
+        TableVerifier.addFingerprints(part, advertiser -> advertiser == 1, fingerprints);
+      }
+      builder.finishTable(new byte[0]);
+    }
+
+    try (TableFile joined = TableFile.open(tables.disk, "join")) {
+      TestTables.verifyTable(
+          joined, all.stream().filter(event -> event.advertiser() == 1).toList());
+      new TableVerifier(joined, fingerprints).checkTable();
+      assertThat(joined.listSections(1L).getFirst().nonNegative()).isFalse();
     }
   }
 

@@ -43,4 +43,12 @@ public interface StoreDictionary {
 
   /** Returns a copy of the UTF-8 bytes of a value of a string dimension. */
   byte[] getUtf8(Dimension dimension, int valueCode);
+
+  /**
+   * Loads the values of valueCodes[0, count) into the CPU cache, with overlapping misses. The
+   * caller must store the result, which only keeps the loads alive.
+   */
+  default int prefetchValues(Dimension dimension, int[] valueCodes, int count) {
+    return 0;
+  }
 }

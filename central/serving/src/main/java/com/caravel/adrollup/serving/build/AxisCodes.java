@@ -61,11 +61,11 @@ final class AxisCodes {
   }
 
   /** Returns the code at {@code depth - 1} of each code at {@code depth}. Nobody modifies it. */
-int[] getParentCodes(int depth) {
-return parentCodes[depth - 1];
-}
+  int[] getParentCodes(int depth) {
+    return parentCodes[depth - 1];
+  }
 
-/** Returns the code of the prefix of {@code targetDepth} of a tuple of {@code depth}. */
+  /** Returns the code of the prefix of {@code targetDepth} of a tuple of {@code depth}. */
   int getPrefixCode(int code, int depth, int targetDepth) {
     int prefixCode = code;
     for (int level = depth; level > targetDepth; level--) {

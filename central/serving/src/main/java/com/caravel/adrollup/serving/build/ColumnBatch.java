@@ -45,11 +45,11 @@ final class ColumnBatch {
   }
 
   /** Makes the first {@code count} elements of the columns the rows. */
-void setRowCount(int count) {
-rowCount = count;
-}
+  void setRowCount(int count) {
+    rowCount = count;
+  }
 
-/** Writes to {@code hashes} one of the first {@code wordCount} words of each row. */
+  /** Writes to {@code hashes} one of the first {@code wordCount} words of each row. */
   void hashRows(int wordCount, long[] hashes) {
     for (int word = 0; word < wordCount; word++) {
       long[] column = columns[word];

@@ -3,9 +3,11 @@ package com.caravel.adrollup.serving.build;
 import com.caravel.adrollup.serving.table.TupleList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Each advertiser's <i>fingerprint</i> of some rows: the total, modulo 2^64, of each sum times
@@ -15,7 +17,37 @@ import java.util.TreeMap;
 public final class Fingerprints {
   private final SortedMap<Long, Long> totalsByAdvertiser = new TreeMap<>();
 
+  /** Returns those of each of {@code count} partitions, given each row's index among them. */
+  public static List<Fingerprints> divideRows(InputRows rows, int[] partitions, int count) {
+    long[] terms = computeTerms(rows);
+    long[] advertisers = rows.listAdvertisers();
+    long[] totals = new long[count * advertisers.length];
+    boolean[] hasRows = new boolean[totals.length];
+    int[] advertiserIds = rows.keys()[0];
+    for (int row = 0; row < terms.length; row++) {
+      int index = advertiserIds[row] * count + partitions[row];
+      totals[index] += terms[row];
+      hasRows[index] = true;
+    }
+    List<Fingerprints> result = Stream.generate(Fingerprints::new).limit(count).toList();
+    for (int index = 0; index < totals.length; index++) {
+      if (hasRows[index]) {
+        result.get(index % count).addTotal(advertisers[index / count], totals[index]);
+      }
+    }
+    return result;
+  }
+
   public Fingerprints addRows(InputRows rows) {
+    divideRows(rows, new int[rows.rowCount()], 1)
+        .getFirst()
+        .totalsByAdvertiser
+        .forEach(this::addTotal);
+    return this;
+  }
+
+  /** Returns what each row adds to its advertiser's fingerprint. */
+  private static long[] computeTerms(InputRows rows) {
     long[] keyHashes = new long[rows.rowCount()];
     for (int axis = 1; axis < rows.tuples().size(); axis++) {
       TupleList tuples = rows.tuples().get(axis);
@@ -28,29 +60,26 @@ public final class Fingerprints {
         keyHashes[row] += hashes[ids[row]];
       }
     }
-    long[] advertisers = rows.listAdvertisers();
-    long[] totals = new long[advertisers.length];
-    int[] advertiserIds = rows.keys()[0];
+    long[] terms = new long[keyHashes.length];
     int[] cells = rows.getCells();
     int[] typeCodes = rows.getTypeCodes();
     for (int sum = 0; sum < rows.sums().length; sum++) {
       long[] values = rows.sums()[sum];
-      for (int row = 0; row < keyHashes.length; row++) {
-        totals[advertiserIds[row]] +=
-            values[row] * hashSlot(typeCodes[row], cells[row], sum) * mixBits(keyHashes[row]);
+      for (int row = 0; row < terms.length; row++) {
+        terms[row] += values[row] * hashSlot(typeCodes[row], cells[row], sum);
       }
     }
-    for (int id = 0; id < advertisers.length; id++) {
-      totalsByAdvertiser.merge(advertisers[id], totals[id], Long::sum);
+    for (int row = 0; row < terms.length; row++) {
+      terms[row] *= mixBits(keyHashes[row]);
     }
-    return this;
+    return terms;
   }
 
   /** Adds the result of another object's {@link #encodeTotals}. */
   public void addEncodedTotals(ByteBuffer encoded) {
     encoded.order(ByteOrder.BIG_ENDIAN);
     while (encoded.hasRemaining()) {
-      totalsByAdvertiser.merge(encoded.getLong(), encoded.getLong(), Long::sum);
+      addTotal(encoded.getLong(), encoded.getLong());
     }
   }
 
@@ -58,6 +87,10 @@ public final class Fingerprints {
     ByteBuffer encoded = ByteBuffer.allocate(2 * Long.BYTES * totalsByAdvertiser.size());
     totalsByAdvertiser.forEach((advertiser, total) -> encoded.putLong(advertiser).putLong(total));
     return encoded.flip();
+  }
+
+  void addTotal(long advertiser, long total) {
+    totalsByAdvertiser.merge(advertiser, total, Long::sum);
   }
 
   Map<Long, Long> getTotals() {

@@ -118,22 +118,17 @@ public record InputRows(int rowCount, List<TupleList> tuples, int[][] keys, long
       consumer.accept(this);
       return;
     }
-    int axis = 0;
-    while (!keyAxes.get(axis).dimensions().contains(dimension)) {
-      axis++;
-    }
-    int[] partitions = findPartitions(keyAxes.get(axis), tuples.get(axis), dimension, count);
-    int[] ids = keys[axis];
+    int[] partitions = findPartitions(keyAxes, dimension, count);
     int[] cursors = new int[count + 1];
     for (int row = 0; row < rowCount; row++) {
-      cursors[partitions[ids[row]] + 1]++;
+      cursors[partitions[row] + 1]++;
     }
     for (int index = 0; index < count; index++) {
       cursors[index + 1] += cursors[index];
     }
     int[] order = new int[rowCount];
     for (int row = 0; row < rowCount; row++) {
-      order[cursors[partitions[ids[row]]]++] = row;
+      order[cursors[partitions[row]]++] = row;
     }
     int[][] newIds = tuples.stream().map(list -> new int[list.size()]).toArray(int[][]::new);
     for (int index = 0, start = 0; index < count; start = cursors[index++]) {
@@ -182,7 +177,20 @@ public record InputRows(int rowCount, List<TupleList> tuples, int[][] keys, long
     return new InputRows(count, tuples, newKeys, newSums);
   }
 
-  private static int[] findPartitions(Axis axis, TupleList list, Dimension dimension, int count) {
+  /** Returns each row's index among {@code count} partitions by {@code dimension}. */
+  public int[] findPartitions(List<Axis> keyAxes, Dimension dimension, int count) {
+    int[] partitions = new int[rowCount];
+    for (int axis = 0; count > 1 && axis < keyAxes.size(); axis++) {
+      if (keyAxes.get(axis).dimensions().contains(dimension)) {
+        int[] partitionsById = hashTuples(keyAxes.get(axis), tuples.get(axis), dimension, count);
+        int[] ids = keys[axis];
+        Arrays.setAll(partitions, row -> partitionsById[ids[row]]);
+      }
+    }
+    return partitions;
+  }
+
+  private static int[] hashTuples(Axis axis, TupleList list, Dimension dimension, int count) {
     TupleFormat format = axis.getFormat();
     int column = axis.dimensions().indexOf(dimension);
     byte[] bytes = list.getBytes();

@@ -26,7 +26,9 @@ record KeyShortener(RowLayout layout, int[] depths, int[] targetDepths) {
       }
     }
     for (int axis = 0; axis < depths.length; axis++) {
-      for (int depth = depths[axis]; targetDepths[axis] > 0 && depth > targetDepths[axis]; depth--) {
+      for (int depth = depths[axis];
+          targetDepths[axis] > 0 && depth > targetDepths[axis];
+          depth--) {
         layout.translateCodes(
             batch.columns[layout.getWord(axis)],
             rowCount,

@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,10 +51,7 @@ final class LargeRollupWriter {
    * changed them. {@code heavyKeys} is offered all keys.
    */
   Result writeRollup(
-      List<Integer> depths,
-      RowSet source,
-      KeyShortener shortener,
-      @Nullable HeavyKeys heavyKeys)
+      List<Integer> depths, RowSet source, KeyShortener shortener, @Nullable HeavyKeys heavyKeys)
       throws IOException {
     Job job = new Job(new TileCutter(layout, depths, limits.tileKeyCount()), heavyKeys);
     job.writePart(source, shortener, 0);
@@ -71,50 +67,63 @@ final class LargeRollupWriter {
   }
 
   /**
- * Returns the rows of {@code source} with shortened keys, of which most equal ones are summed. Each thread sums until its buffer is full.
- */
-PackedRows combineRows(RowSet source, KeyShortener shortener, long expectedCount) throws IOException {
-PackedRows combined = new PackedRows(new BlockStore(scratch), layout);
-long maxCount = limits.getMaxDenseRowCount(layout.stride) / 2;
-runPass(source, (partWriter, tasks) -> {
-RowCombiner combiner = partWriter.combiner;
-combiner.clearRows(partWriter.buffer, Math.min(maxCount, expectedCount));
-visitBatches(source, partWriter.batch, tasks, batch -> {
-combiner.addBatch(shortener.shortenKeys(batch));
-if (combiner.getRowCount() > maxCount) {
-partWriter.codec.writeRows(combiner.getRows(), combined);
-combiner.clearRows(partWriter.buffer, maxCount);
-}
-});
-partWriter.codec.writeRows(combiner.getRows(), combined);
-});
-return combined;
-}
+   * Returns the rows of {@code source} with shortened keys, of which most equal ones are summed.
+   * Each thread sums until its buffer is full.
+   */
+  PackedRows combineRows(RowSet source, KeyShortener shortener, long expectedCount)
+      throws IOException {
+    PackedRows combined = new PackedRows(new BlockStore(scratch), layout);
+    long maxCount = limits.getMaxDenseRowCount(layout.stride) / 2;
+    runPass(
+        source,
+        (partWriter, tasks) -> {
+          RowCombiner combiner = partWriter.combiner;
+          combiner.clearRows(partWriter.buffer, Math.min(maxCount, expectedCount));
+          visitBatches(
+              source,
+              partWriter.batch,
+              tasks,
+              batch -> {
+                combiner.addBatch(shortener.shortenKeys(batch));
+                if (combiner.getRowCount() > maxCount) {
+                  partWriter.codec.writeRows(combiner.getRows(), combined);
+                  combiner.clearRows(partWriter.buffer, maxCount);
+                }
+              });
+          partWriter.codec.writeRows(combiner.getRows(), combined);
+        });
+    return combined;
+  }
 
-private interface PassAction {
-void run(PartWriter partWriter, IntSupplier tasks) throws IOException;
-}
+  private interface PassAction {
+    void run(PartWriter partWriter, IntSupplier tasks) throws IOException;
+  }
 
-private interface BatchVisitor {
-void visitBatch(ColumnBatch batch) throws IOException;
-}
+  private interface BatchVisitor {
+    void visitBatch(ColumnBatch batch) throws IOException;
+  }
 
-/** Runs {@code action} on some threads, whose tasks together are all of {@code source}. */
-private void runPass(RowSet source, PassAction action) throws IOException {
-SharedTasks.runAll(helpers, Math.ceilDiv(source.countBatches(), BLOCKS_PER_TASK), tasks -> useWriter(partWriter -> action.run(partWriter, tasks)));
-}
+  /** Runs {@code action} on some threads, whose tasks together are all of {@code source}. */
+  private void runPass(RowSet source, PassAction action) throws IOException {
+    SharedTasks.runAll(
+        helpers,
+        Math.ceilDiv(source.countBatches(), BLOCKS_PER_TASK),
+        tasks -> useWriter(partWriter -> action.run(partWriter, tasks)));
+  }
 
-/** Loads the blocks that {@code tasks} claims into {@code batch}, and passes them to visitor. */
-private static void visitBatches(RowSet source, ColumnBatch batch, IntSupplier tasks, BatchVisitor visitor) throws IOException {
-for (int task = tasks.getAsInt(); task >= 0; task = tasks.getAsInt()) {
-int end = Math.min(source.countBatches(), (task + 1) * BLOCKS_PER_TASK);
-for (int index = task * BLOCKS_PER_TASK; index < end; index++) {
-visitor.visitBatch(batch.loadBatch(source, index));
-}
-}
-}
+  /** Loads the blocks that {@code tasks} claims into {@code batch}, and passes them to visitor. */
+  private static void visitBatches(
+      RowSet source, ColumnBatch batch, IntSupplier tasks, BatchVisitor visitor)
+      throws IOException {
+    for (int task = tasks.getAsInt(); task >= 0; task = tasks.getAsInt()) {
+      int end = Math.min(source.countBatches(), (task + 1) * BLOCKS_PER_TASK);
+      for (int index = task * BLOCKS_PER_TASK; index < end; index++) {
+        visitor.visitBatch(batch.loadBatch(source, index));
+      }
+    }
+  }
 
-/** One rollup. Its monitor guards the file and the index. */
+  /** One rollup. Its monitor guards the file and the index. */
   private final class Job {
     final PackedRows entries = new PackedRows(new BlockStore(scratch), layout);
     final List<long[]> indexRows = new ArrayList<>();
@@ -132,23 +141,36 @@ visitor.visitBatch(batch.loadBatch(source, index));
      */
     void writePart(RowSet source, KeyShortener shortener, int firstLevel) throws IOException {
       TileCutter.Sample sample = cutter.createSample(source.count());
-runPass(source, (partWriter, tasks) -> visitBatches(source, partWriter.cutBuffers.keys, tasks, batch -> sample.addKeys(shortener.shortenKeys(batch), partWriter.cutBuffers)));
-TileCutter.Cuts cuts = cutter.findCuts(sample, firstLevel);
+      runPass(
+          source,
+          (partWriter, tasks) ->
+              visitBatches(
+                  source,
+                  partWriter.cutBuffers.keys,
+                  tasks,
+                  batch -> sample.addKeys(shortener.shortenKeys(batch), partWriter.cutBuffers)));
+      TileCutter.Cuts cuts = cutter.findCuts(sample, firstLevel);
       if (cuts == null) {
         useWriter(partWriter -> partWriter.writeTile(this, source, shortener));
         return;
       }
       List<PackedRows> parts = RowScatter.createTargets(cuts.countParts(), layout, scratch);
-      runPass(source, (partWriter, tasks) -> {
-RowScatter scatter = new RowScatter(parts, layout.stride);
-int[] targets = partWriter.cutBuffers.parts;
-visitBatches(source, partWriter.batch, tasks, batch -> {
-var _ = cuts.findParts(shortener.shortenKeys(batch), targets);
-scatter.addRows(batch, targets);
-});
-scatter.flushBuffers();
-});
-writeParts(parts, cuts.level + 1);
+      runPass(
+          source,
+          (partWriter, tasks) -> {
+            RowScatter scatter = new RowScatter(parts, layout.stride);
+            int[] targets = partWriter.cutBuffers.parts;
+            visitBatches(
+                source,
+                partWriter.batch,
+                tasks,
+                batch -> {
+                  var _ = cuts.findParts(shortener.shortenKeys(batch), targets);
+                  scatter.addRows(batch, targets);
+                });
+            scatter.flushBuffers();
+          });
+      writeParts(parts, cuts.level + 1);
       parts.forEach(PackedRows::releaseRows);
     }
 
@@ -196,9 +218,9 @@ writeParts(parts, cuts.level + 1);
   private final class PartWriter {
     final DenseBuffer buffer = new DenseBuffer(scratch, layout.stride);
     final ColumnBatch batch = new ColumnBatch(layout.stride);
-final RowCombiner combiner = new RowCombiner(layout, buffer);
-final TileCutter.Buffers cutBuffers = new TileCutter.Buffers(layout);
-private final DenseBuffer spare = new DenseBuffer(scratch, layout.stride);
+    final RowCombiner combiner = new RowCombiner(layout, buffer);
+    final TileCutter.Buffers cutBuffers = new TileCutter.Buffers(layout);
+    private final DenseBuffer spare = new DenseBuffer(scratch, layout.stride);
     private final ByteOutput blocks = new ByteOutput();
     private final RollupWriter rollupWriter =
         new RollupWriter(layout, limits, new BlockWriter(blocks));
@@ -215,10 +237,10 @@ private final DenseBuffer spare = new DenseBuffer(scratch, layout.stride);
     /** Writes many rows of few keys, which it sums as it reads them. */
     void writeTile(Job job, RowSet source, KeyShortener shortener) throws IOException {
       combiner.clearRows(buffer, limits.tileKeyCount());
-for (int index = 0; index < source.countBatches(); index++) {
-combiner.addBatch(shortener.shortenKeys(batch.loadBatch(source, index)));
-}
-writeRows(job, combiner.getRows(), job.cutter.countLevels());
+      for (int index = 0; index < source.countBatches(); index++) {
+        combiner.addBatch(shortener.shortenKeys(batch.loadBatch(source, index)));
+      }
+      writeRows(job, combiner.getRows(), job.cutter.countLevels());
     }
   }
 }

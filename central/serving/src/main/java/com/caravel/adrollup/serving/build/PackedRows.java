@@ -42,7 +42,7 @@ final class PackedRows implements RowSet {
   }
 
   @Override
-public int countBatches() {
+  public int countBatches() {
     return blocks.size();
   }
 
@@ -93,7 +93,7 @@ public int countBatches() {
         ensureCapacity(rowCount);
         for (int word = 0; word < stride; word++) {
           rows.readColumn(start, rowCount, word, columns[word]);
-}
+        }
         writeColumns(columns, rowCount, target);
       }
     }

@@ -15,7 +15,7 @@ final class RollupWriter {
 
   private final LeafWriter leafWriter;
   private final TileKeys keys;
-private final TileCutter.Buffers cutBuffers;
+  private final TileCutter.Buffers cutBuffers;
   private final List<long[]> indexRows = new ArrayList<>();
 
   /** The sums of one leaf and slot, key by key, and the keys that have some. */
@@ -38,7 +38,7 @@ private final TileCutter.Buffers cutBuffers;
 
     leafWriter = new LeafWriter(writer, layout.typeCount, layout.sumCount);
     keys = new TileKeys(layout.keyWordCount);
-cutBuffers = new TileCutter.Buffers(layout);
+    cutBuffers = new TileCutter.Buffers(layout);
     sums = new long[Leaf.MAX_KEY_COUNT * layout.sumCount];
     keyTotals = new long[sums.length];
     leafCodes = new long[layout.axes.size()][Leaf.MAX_KEY_COUNT];
@@ -61,7 +61,8 @@ cutBuffers = new TileCutter.Buffers(layout);
     indexRows.clear();
     keyCount = 0;
     entryCount = 0;
-    cutter.cutRows(rows, spare, firstLevel, cutBuffers, (tile, tileSpare) -> writeTile(tile, tileSpare, rows));
+    cutter.cutRows(
+        rows, spare, firstLevel, cutBuffers, (tile, tileSpare) -> writeTile(tile, tileSpare, rows));
     return new Leaves(List.copyOf(indexRows), keyCount, entryCount);
   }
 

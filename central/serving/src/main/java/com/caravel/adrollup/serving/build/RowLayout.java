@@ -79,30 +79,32 @@ final class RowLayout {
   }
 
   int getTypeIndex(long slot) {
-return (int) slot / cellCount;
+    return (int) slot / cellCount;
   }
 
-/** Returns {@code word} with all bits of the code of {@code axis} set. */
-long fillCode(long word, int axis) {
-return word | (masks[axis] << shifts[axis]);
-}
+  /** Returns {@code word} with all bits of the code of {@code axis} set. */
+  long fillCode(long word, int axis) {
+    return word | (masks[axis] << shifts[axis]);
+  }
 
-/** Replaces the code of {@code axis} in each of {@code keys} by its element of {@code newCodes}. */
-void translateCodes(long[] keys, int count, int axis, int[] newCodes) {
-int shift = shifts[axis];
-long mask = masks[axis];
-for (int row = 0; row < count; row++) {
-long code = (keys[row] >>> shift) & mask;
-keys[row] ^= (code ^ newCodes[(int) code]) << shift;
-}
-}
+  /**
+   * Replaces the code of {@code axis} in each of {@code keys} by its element of {@code newCodes}.
+   */
+  void translateCodes(long[] keys, int count, int axis, int[] newCodes) {
+    int shift = shifts[axis];
+    long mask = masks[axis];
+    for (int row = 0; row < count; row++) {
+      long code = (keys[row] >>> shift) & mask;
+      keys[row] ^= (code ^ newCodes[(int) code]) << shift;
+    }
+  }
 
-/** Writes the code of {@code axis} in each of {@code keys} to {@code codes}. */
-void readCodes(long[] keys, int count, int axis, int[] codes) {
-int shift = shifts[axis];
-long mask = masks[axis];
-for (int row = 0; row < count; row++) {
-codes[row] = (int) ((keys[row] >>> shift) & mask);
-}
-}
+  /** Writes the code of {@code axis} in each of {@code keys} to {@code codes}. */
+  void readCodes(long[] keys, int count, int axis, int[] codes) {
+    int shift = shifts[axis];
+    long mask = masks[axis];
+    for (int row = 0; row < count; row++) {
+      codes[row] = (int) ((keys[row] >>> shift) & mask);
+    }
+  }
 }

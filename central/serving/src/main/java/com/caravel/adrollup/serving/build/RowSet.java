@@ -6,8 +6,8 @@ import java.io.IOException;
 sealed interface RowSet permits Rows, PackedRows {
   long count();
 
-/** Returns the number of parts that a {@link ColumnBatch} can load. */
-int countBatches();
+  /** Returns the number of parts that a {@link ColumnBatch} can load. */
+  int countBatches();
 
   /** Passes consecutive ranges of the rows to {@code visitor}. Only packed rows pass copies. */
   void visitChunks(ChunkVisitor visitor) throws IOException;
@@ -18,7 +18,7 @@ int countBatches();
   }
 
   /** Tests one row of a batch. */
-interface RowPredicate {
-boolean acceptsRow(long[][] columns, int row);
-}
+  interface RowPredicate {
+    boolean acceptsRow(long[][] columns, int row);
+  }
 }

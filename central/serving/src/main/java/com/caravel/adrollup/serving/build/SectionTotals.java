@@ -42,6 +42,12 @@ final class SectionTotals {
     }
   }
 
+  /** Adds what another table's {@code section} says about its events, and its entries may hide. */
+  void addFlags(Section section) {
+    nonNegative &= section.nonNegative();
+    nonZeroMask |= section.nonZeroMask();
+  }
+
   Section toSection(long rollupsOffset) {
     return new Section(
         advertiser, rollupsOffset, eventCount, rowCount, magnitude, nonNegative, nonZeroMask);

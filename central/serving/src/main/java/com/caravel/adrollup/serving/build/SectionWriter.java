@@ -1,17 +1,15 @@
 package com.caravel.adrollup.serving.build;
-import java.util.Arrays;
 
 import com.caravel.adrollup.serving.table.BlockWriter;
 import com.caravel.adrollup.serving.table.Rollup;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +37,9 @@ final class SectionWriter {
   private static final int MIN_KEYS_PER_ICEBERG_KEY = 6;
 
   /** A large parent is summed in hash tables first if it has this many times the entries. */
-private static final int MIN_COMBINED_RATIO = 2;
+  private static final int MIN_COMBINED_RATIO = 2;
 
-private final RowLayout layout;
+  private final RowLayout layout;
   private final RollupLattice lattice;
   private final BuildLimits limits;
   private final BlockWriter writer;
@@ -50,8 +48,8 @@ private final RowLayout layout;
 
   private final LargeRollupWriter largeWriter;
   private final DenseBuffer spare;
-private final ColumnBatch batch;
-private final RowCombiner combiner;
+  private final ColumnBatch batch;
+  private final RowCombiner combiner;
 
   /** By distance from the base rollup, the space for a rollup's rows. */
   private final Map<Integer, DenseBuffer> buffers = new HashMap<>();
@@ -80,8 +78,8 @@ private final RowCombiner combiner;
     rollupWriter = new RollupWriter(layout, limits, writer);
     largeWriter = new LargeRollupWriter(layout, limits, writer, scratch, helpers);
     spare = new DenseBuffer(scratch, layout.stride);
-batch = new ColumnBatch(layout.stride);
-combiner = new RowCombiner(layout, spare);
+    batch = new ColumnBatch(layout.stride);
+    combiner = new RowCombiner(layout, spare);
   }
 
   /** Writes the section of {@code rows}, which it consumes. Returns the offset of its rollups. */
@@ -109,12 +107,12 @@ combiner = new RowCombiner(layout, spare);
   private void writeRareTypes(RowSet entries) throws IOException {
     long[] counts = new long[layout.typeCount];
     for (int index = 0; index < entries.countBatches(); index++) {
-long[] slots = batch.loadBatch(entries, index).columns[layout.keyWordCount];
-for (int row = 0; row < batch.getRowCount(); row++) {
-counts[layout.getTypeIndex(slots[row])]++;
-}
-}
-long rareCount = 0;
+      long[] slots = batch.loadBatch(entries, index).columns[layout.keyWordCount];
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        counts[layout.getTypeIndex(slots[row])]++;
+      }
+    }
+    long rareCount = 0;
     long omittedTypeMask = 0;
     for (int typeIndex = 0; typeIndex < counts.length; typeIndex++) {
       if (rareCount + counts[typeIndex] <= entries.count() / RARE_TYPE_DIVISOR) {
@@ -128,7 +126,8 @@ long rareCount = 0;
       writeSubset(
           lattice.getBaseId(),
           entries,
-          (columns, row) -> ((mask >>> layout.getTypeIndex(columns[layout.keyWordCount][row])) & 1) == 0,
+          (columns, row) ->
+              ((mask >>> layout.getTypeIndex(columns[layout.keyWordCount][row])) & 1) == 0,
           rareCount,
           1);
       rollups.add(rollups.removeLast().withOmissions(mask, Rollup.NO_OMITTED_SUMS));
@@ -147,7 +146,7 @@ long rareCount = 0;
 
       HeavyKeys heavyKeys = createHeavyKeys(childId, choice);
       RowSet childEntries = writeChild(childId, id, entries, choice, heavyKeys, level);
-if (heavyKeys != null
+      if (heavyKeys != null
           && heavyKeys.getKeyCount() > 0
           && (long) MIN_KEYS_PER_ICEBERG_KEY * heavyKeys.getKeyCount()
               <= rollups.getLast().keyCount()) {
@@ -193,73 +192,84 @@ if (heavyKeys != null
     if (rowCount <= limits.getMaxDenseRowCount(layout.stride)) {
       Rows rows = getBuffer(level).reserveRows(rowCount, 0);
       for (int index = 0, count = 0; index < source.countBatches(); index++) {
-long[][] columns = batch.loadBatch(source, index).columns;
-for (int row = 0; row < batch.getRowCount(); row++) {
-if (predicate.acceptsRow(columns, row)) {
-rows.setRow(count++, columns, row);
-}
-}
-}
-var _ = writeDense(id, rows, null);
+        long[][] columns = batch.loadBatch(source, index).columns;
+        for (int row = 0; row < batch.getRowCount(); row++) {
+          if (predicate.acceptsRow(columns, row)) {
+            rows.setRow(count++, columns, row);
+          }
+        }
+      }
+      var _ = writeDense(id, rows, null);
       return;
     }
     List<PackedRows> subset = RowScatter.createTargets(1, layout, scratch);
     RowScatter scatter = new RowScatter(subset, layout.stride);
     int[] targets = new int[ColumnBatch.MAX_ROW_COUNT];
-for (int index = 0; index < source.countBatches(); index++) {
-long[][] columns = batch.loadBatch(source, index).columns;
-for (int row = 0; row < batch.getRowCount(); row++) {
-targets[row] = predicate.acceptsRow(columns, row) ? 0 : -1;
-}
-scatter.addRows(batch, targets);
-}
-scatter.flushBuffers();
+    for (int index = 0; index < source.countBatches(); index++) {
+      long[][] columns = batch.loadBatch(source, index).columns;
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        targets[row] = predicate.acceptsRow(columns, row) ? 0 : -1;
+      }
+      scatter.addRows(batch, targets);
+    }
+    scatter.flushBuffers();
     releaseRows(writeRows(id, subset.getFirst(), null, level));
   }
 
   /** Writes the rollup of {@code rows}, which it consumes, and returns its entries. */
-  private RowSet writeRows(int id, RowSet rows, @Nullable HeavyKeys heavyKeys, int level) throws IOException {
-RowSet entries =
-rows instanceof Rows dense ? writeDense(id, dense, heavyKeys)
-: isLarge(rows) ? writeLarge(id, rows, KeyShortener.createIdentity(layout), heavyKeys)
-: writeDense(id, getBuffer(level).loadRows(rows), heavyKeys);
-releaseRows(rows);
-return entries;
-}
+  private RowSet writeRows(int id, RowSet rows, @Nullable HeavyKeys heavyKeys, int level)
+      throws IOException {
+    RowSet entries =
+        rows instanceof Rows dense
+            ? writeDense(id, dense, heavyKeys)
+            : isLarge(rows)
+                ? writeLarge(id, rows, KeyShortener.createIdentity(layout), heavyKeys)
+                : writeDense(id, getBuffer(level).loadRows(rows), heavyKeys);
+    releaseRows(rows);
+    return entries;
+  }
 
-/** Writes a rollup from the entries of its parent, and returns its own. */
-private RowSet writeChild(int id, int parentId, RowSet source, Choice choice, @Nullable HeavyKeys heavyKeys, int level) throws IOException {
-KeyShortener shortener = new KeyShortener(layout, lattice.depths[parentId], lattice.depths[id]);
-long expectedCount = Math.min(source.count(), (long) choice.sizes().entryCounts[id]);
-if (!isLarge(source)) {
-combiner.clearRows(getBuffer(level), expectedCount);
-for (int index = 0; index < source.countBatches(); index++) {
-combiner.addBatch(shortener.shortenKeys(batch.loadBatch(source, index)));
-}
-return writeDense(id, combiner.getRows(), heavyKeys);
-}
-// The parent's entries of one stripe are adjacent, so equal keys meet soon if the child has its axis.
-boolean keepsStripes = findFirstAxis(id) == findFirstAxis(parentId);
-return MIN_COMBINED_RATIO * expectedCount <= source.count() && (keepsStripes || expectedCount <= MIN_COMBINED_RATIO * limits.getMaxDenseRowCount(layout.stride))
-? writeRows(id, largeWriter.combineRows(source, shortener, expectedCount), heavyKeys, level)
-: writeLarge(id, source, shortener, heavyKeys);
-}
+  /** Writes a rollup from the entries of its parent, and returns its own. */
+  private RowSet writeChild(
+      int id, int parentId, RowSet source, Choice choice, @Nullable HeavyKeys heavyKeys, int level)
+      throws IOException {
+    KeyShortener shortener = new KeyShortener(layout, lattice.depths[parentId], lattice.depths[id]);
+    long expectedCount = Math.min(source.count(), (long) choice.sizes().entryCounts[id]);
+    if (!isLarge(source)) {
+      combiner.clearRows(getBuffer(level), expectedCount);
+      for (int index = 0; index < source.countBatches(); index++) {
+        combiner.addBatch(shortener.shortenKeys(batch.loadBatch(source, index)));
+      }
+      return writeDense(id, combiner.getRows(), heavyKeys);
+    }
+    // The parent's entries of one stripe are adjacent, so equal keys meet soon if the child has its
+    // axis.
+    boolean keepsStripes = findFirstAxis(id) == findFirstAxis(parentId);
+    return MIN_COMBINED_RATIO * expectedCount <= source.count()
+            && (keepsStripes
+                || expectedCount <= MIN_COMBINED_RATIO * limits.getMaxDenseRowCount(layout.stride))
+        ? writeRows(id, largeWriter.combineRows(source, shortener, expectedCount), heavyKeys, level)
+        : writeLarge(id, source, shortener, heavyKeys);
+  }
 
-private int findFirstAxis(int id) {
-return (int) Arrays.stream(lattice.depths[id]).takeWhile(depth -> depth == 0).count();
-}
+  private int findFirstAxis(int id) {
+    return (int) Arrays.stream(lattice.depths[id]).takeWhile(depth -> depth == 0).count();
+  }
 
-private boolean isLarge(RowSet rows) {
-return rows instanceof PackedRows && rows.count() > limits.getMaxDenseRowCount(layout.stride);
-}
+  private boolean isLarge(RowSet rows) {
+    return rows instanceof PackedRows && rows.count() > limits.getMaxDenseRowCount(layout.stride);
+  }
 
-private RowSet writeLarge(int id, RowSet source, KeyShortener shortener, @Nullable HeavyKeys heavyKeys) throws IOException {
-LargeRollupWriter.Result result = largeWriter.writeRollup(lattice.listDepths(id), source, shortener, heavyKeys);
-rollups.add(result.rollup());
-return result.entries();
-}
+  private RowSet writeLarge(
+      int id, RowSet source, KeyShortener shortener, @Nullable HeavyKeys heavyKeys)
+      throws IOException {
+    LargeRollupWriter.Result result =
+        largeWriter.writeRollup(lattice.listDepths(id), source, shortener, heavyKeys);
+    rollups.add(result.rollup());
+    return result.entries();
+  }
 
-/** Returns the rollup's entries, which replace {@code rows}. */
+  /** Returns the rollup's entries, which replace {@code rows}. */
   private Rows writeDense(int id, Rows rows, @Nullable HeavyKeys heavyKeys) throws IOException {
     List<Integer> depths = lattice.listDepths(id);
     TileCutter cutter = new TileCutter(layout, depths, limits.tileKeyCount());

@@ -7,6 +7,7 @@ import com.caravel.adrollup.serving.table.Axis;
 import com.caravel.adrollup.serving.table.Block;
 import com.caravel.adrollup.serving.table.BlockWriter;
 import com.caravel.adrollup.serving.table.Section;
+import com.caravel.adrollup.serving.table.ServingTable;
 import com.caravel.adrollup.serving.table.StoredSum;
 import com.caravel.adrollup.serving.table.TableFile;
 import com.caravel.adrollup.serving.table.TableMetadata;
@@ -22,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -80,10 +82,40 @@ public final class TableFileBuilder implements Closeable {
   }
 
   public void addRows(InputRows rows) throws IOException {
-    int[][] tupleIds = new int[axes.size()][];
-    Arrays.setAll(tupleIds, axis -> interners.get(axis).internTuples(rows.tuples().get(axis + 1)));
+    stageRows(rows, createTupleIds(rows.tuples().subList(1, rows.tuples().size())));
+  }
+
+  /**
+   * Adds the events of those advertisers of {@code table} that {@code isSelected} accepts. It must
+   * have this table's dimensions, and they no coarse sums.
+   */
+  public void addTable(ServingTable table, LongPredicate isSelected) throws IOException {
+    BaseReader reader = new BaseReader((TableFile) table);
+    int[][] tupleIds = createTupleIds(reader.listDictionaries());
+    for (Section section : ((TableFile) table).listSections(null)) {
+      if (isSelected.test(section.advertiser())) {
+        SectionTotals sectionTotals = totals.get(findSection(section.advertiser()));
+        double magnitude = sectionTotals.magnitude;
+        reader.readSection(section, rows -> stageRows(rows, tupleIds));
+        // Amounts of opposite signs have cancelled in its entries.
+        sectionTotals.magnitude = magnitude + section.magnitude();
+        sectionTotals.addFlags(section);
+      }
+    }
+  }
+
+  /**
+   * Returns for each axis an array for the ids of its {@code tuples}, which are interned on first
+   * use.
+   */
+  private static int[][] createTupleIds(List<TupleList> tuples) {
+    int[][] tupleIds = tuples.stream().map(list -> new int[list.size()]).toArray(int[][]::new);
+    Arrays.stream(tupleIds).forEach(ids -> Arrays.fill(ids, -1));
+    return tupleIds;
+  }
+
+  private void stageRows(InputRows rows, int[][] tupleIds) throws IOException {
     eventCount += Arrays.stream(rows.sums()[0], 0, rows.rowCount()).sum();
-    checkDictionaries(/* isComplete= */ false);
     int[] sections = Arrays.stream(rows.listAdvertisers()).mapToInt(this::findSection).toArray();
     int blockSize = Math.min(PackedRows.MAX_BLOCK_ROW_COUNT, rows.rowCount());
     int firstSumColumn = FIRST_AXIS_COLUMN + axes.size();
@@ -106,16 +138,22 @@ public final class TableFileBuilder implements Closeable {
         columns[SLOT_COLUMN][index] = (long) typeIndex * cellCount + cell;
       }
       for (int axis = 0; axis < axes.size(); axis++) {
-        for (int index = 0; index < count; index++) {
-          columns[FIRST_AXIS_COLUMN + axis][index] =
-              tupleIds[axis][rows.keys()[axis + 1][start + index]];
-        }
+        interners
+            .get(axis)
+            .internColumn(
+                rows.tuples().get(axis + 1),
+                tupleIds[axis],
+                rows.keys()[axis + 1],
+                start,
+                count,
+                columns[FIRST_AXIS_COLUMN + axis]);
       }
       for (int sum = 0; sum < rows.sums().length; sum++) {
         System.arraycopy(rows.sums()[sum], start, columns[firstSumColumn + sum], 0, count);
       }
       stagingCodec.writeColumns(columns, count, stagedRows);
     }
+    checkDictionaries(/* isComplete= */ false);
   }
 
   /**
@@ -275,11 +313,11 @@ public final class TableFileBuilder implements Closeable {
     StagedReader reader = new StagedReader(layout);
     for (int index = 0; index < stagedRows.countBatches(); index++) {
       ColumnBatch batch = reader.readBatch(index);
-for (int row = 0; row < batch.getRowCount(); row++) {
-int section = reader.sections[row];
-sections.get(section).setRow(cursors[section]++, batch.columns, row);
-}
-}
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        int section = reader.sections[row];
+        sections.get(section).setRow(cursors[section]++, batch.columns, row);
+      }
+    }
     return sections;
   }
 
@@ -294,7 +332,7 @@ sections.get(section).setRow(cursors[section]++, batch.columns, row);
           RowScatter scatter = new RowScatter(sections, layout.stride);
           for (int index = tasks.getAsInt(); index >= 0; index = tasks.getAsInt()) {
             scatter.addRows(reader.readBatch(index), reader.sections);
-}
+          }
           scatter.flushBuffers();
         });
     return sections;
@@ -302,35 +340,35 @@ sections.get(section).setRow(cursors[section]++, batch.columns, row);
 
   /** Gives staged rows their final codes. Not thread-safe. */
   private final class StagedReader {
-/** The section of each row of the last batch. */
-final int[] sections = new int[ColumnBatch.MAX_ROW_COUNT];
+    /** The section of each row of the last batch. */
+    final int[] sections = new int[ColumnBatch.MAX_ROW_COUNT];
 
-private final RowLayout layout;
-private final Block block = new Block();
-private final int[] ids = new int[ColumnBatch.MAX_ROW_COUNT];
-private final ColumnBatch batch;
+    private final RowLayout layout;
+    private final Block block = new Block();
+    private final int[] ids = new int[ColumnBatch.MAX_ROW_COUNT];
+    private final ColumnBatch batch;
 
-StagedReader(RowLayout layout) {
-this.layout = layout;
-batch = new ColumnBatch(layout.stride);
-}
+    StagedReader(RowLayout layout) {
+      this.layout = layout;
+      batch = new ColumnBatch(layout.stride);
+    }
 
-ColumnBatch readBatch(int index) {
-int count = stagedRows.loadBlock(index, block).getRowCount();
-batch.setRowCount(count);
-block.readInts(ADVERTISER_COLUMN, sections);
-for (int word = 0; word < layout.stride; word++) {
-int sum = word - layout.keyWordCount - 1;
-if (word < layout.keyWordCount) {
-readKeys(word, count, batch.columns[word]);
-} else if (sum < 0) {
-block.readLongs(SLOT_COLUMN, 0, count, batch.columns[word]);
-} else {
-readSums(layout.sums.get(sum), count, batch.columns[word]);
-}
-}
-return batch;
-}
+    ColumnBatch readBatch(int index) {
+      int count = stagedRows.loadBlock(index, block).getRowCount();
+      batch.setRowCount(count);
+      block.readInts(ADVERTISER_COLUMN, sections);
+      for (int word = 0; word < layout.stride; word++) {
+        int sum = word - layout.keyWordCount - 1;
+        if (word < layout.keyWordCount) {
+          readKeys(word, count, batch.columns[word]);
+        } else if (sum < 0) {
+          block.readLongs(SLOT_COLUMN, 0, count, batch.columns[word]);
+        } else {
+          readSums(layout.sums.get(sum), count, batch.columns[word]);
+        }
+      }
+      return batch;
+    }
 
     private void readSums(StoredSum sum, int count, long[] words) {
       int column = FIRST_AXIS_COLUMN + axes.size() + sum.number();

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -45,13 +46,36 @@ public final class TableVerifier {
     check(
         sections.size() == inputFingerprints.size(),
         "the number of advertisers differs from the rows'");
+    hashDictionaries();
+    sections.forEach(this::checkSection);
+  }
+
+  /**
+   * Adds to {@code target} those of the advertisers of a verified table that {@code isSelected}
+   * accepts.
+   */
+  public static void addFingerprints(
+      ServingTable verified, LongPredicate isSelected, Fingerprints target) {
+    TableVerifier reader = new TableVerifier(verified, target);
+    reader.hashDictionaries();
+    for (Section section : reader.table.listSections(null)) {
+      if (isSelected.test(section.advertiser())) {
+        List<Rollup> base = reader.table.readRollups(section).subList(0, 1);
+        long[] total = new long[1];
+        reader.visitLeaves(
+            base.getFirst(), base, keyHashes -> reader.addKeys(base, keyHashes, total));
+        target.addTotal(section.advertiser(), total[0]);
+      }
+    }
+  }
+
+  private void hashDictionaries() {
     for (int axis = 0; axis < metadata.axes().size(); axis++) {
       prefixHashes.add(new ArrayList<>());
       for (int depth = 1; depth <= metadata.axes().get(axis).getDepth(); depth++) {
         prefixHashes.get(axis).add(hashDictionary(axis, depth));
       }
     }
-    sections.forEach(this::checkSection);
   }
 
   /** Compares the first rollup with the input, and each other with the smallest that covers it. */
@@ -68,7 +92,7 @@ public final class TableVerifier {
       List<Rollup> targets = new ArrayList<>(List.of(rollup));
       targets.addAll(children.getOrDefault(rollup, List.of()));
       long[] fingerprints = new long[targets.size()];
-      visitLeaves(rollup, targets, keyHashes -> addFingerprints(targets, keyHashes, fingerprints));
+      visitLeaves(rollup, targets, keyHashes -> addKeys(targets, keyHashes, fingerprints));
       check(
           Objects.equals(expected.get(rollup), fingerprints[0]),
           "advertiser=%d has other sums than its rows at depths=%s"
@@ -91,7 +115,7 @@ public final class TableVerifier {
         .orElseThrow();
   }
 
-  private void addFingerprints(List<Rollup> targets, long[][] keyHashes, long[] fingerprints) {
+  private void addKeys(List<Rollup> targets, long[][] keyHashes, long[] fingerprints) {
     for (int target = 0; target < targets.size(); target++) {
       for (int key = 0; key < keyHashes[target].length; key++) {
         fingerprints[target] +=

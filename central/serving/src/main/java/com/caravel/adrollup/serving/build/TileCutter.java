@@ -24,17 +24,17 @@ final class TileCutter {
   }
 
   /** One thread's working memory. */
-static final class Buffers {
-final ColumnBatch keys;
-final long[] hashes = new long[ColumnBatch.MAX_ROW_COUNT];
-final int[] parts = new int[ColumnBatch.MAX_ROW_COUNT];
+  static final class Buffers {
+    final ColumnBatch keys;
+    final long[] hashes = new long[ColumnBatch.MAX_ROW_COUNT];
+    final int[] parts = new int[ColumnBatch.MAX_ROW_COUNT];
 
-Buffers(RowLayout layout) {
-keys = new ColumnBatch(layout.keyWordCount);
-}
-}
+    Buffers(RowLayout layout) {
+      keys = new ColumnBatch(layout.keyWordCount);
+    }
+  }
 
-private final RowLayout layout;
+  private final RowLayout layout;
   private final List<Integer> depths;
   private final int tileKeyCount;
 
@@ -57,11 +57,14 @@ private final RowLayout layout;
    * Passes the tiles of {@code rows} to the consumer, by the cuts from {@code firstLevel} on.
    * {@code spare} has the same length.
    */
-  void cutRows(Rows rows, Rows spare, int firstLevel, Buffers buffers, TileConsumer consumer) throws IOException {
+  void cutRows(Rows rows, Rows spare, int firstLevel, Buffers buffers, TileConsumer consumer)
+      throws IOException {
     Cuts cuts = null;
     if (rows.count() > tileKeyCount && firstLevel < cutAxes.length) {
       Sample sample = createSample(rows.count());
-      for (int index = 0; index < rows.countBatches(); index++) { sample.addKeys(buffers.keys.loadBatch(rows, index), buffers); }
+      for (int index = 0; index < rows.countBatches(); index++) {
+        sample.addKeys(buffers.keys.loadBatch(rows, index), buffers);
+      }
       cuts = findCuts(sample, firstLevel);
     }
     if (cuts == null) {
@@ -71,7 +74,12 @@ private final RowLayout layout;
     long start = 0;
     for (long end : scatterRows(rows, spare, cuts, buffers)) {
       if (end > start) {
-        cutRows(spare.sliceRows(start, end), rows.sliceRows(start, end), cuts.level + 1, buffers, consumer);
+        cutRows(
+            spare.sliceRows(start, end),
+            rows.sliceRows(start, end),
+            cuts.level + 1,
+            buffers,
+            consumer);
       }
       start = end;
     }
@@ -132,29 +140,29 @@ private final RowLayout layout;
 
   /** Copies the rows to {@code target} in order of their parts, and returns the parts' ends. */
   private static long[] scatterRows(Rows rows, Rows target, Cuts cuts, Buffers buffers) {
-long[] cursors = new long[cuts.countParts() + 1];
-int[] parts = buffers.parts;
-for (int batch = 0; batch < rows.countBatches(); batch++) {
-int count = cuts.findParts(buffers.keys.loadBatch(rows, batch), parts);
-for (int index = 0; index < count; index++) {
-cursors[1 + parts[index]]++;
-}
-}
-for (int part = 1; part < cursors.length; part++) {
-cursors[part] += cursors[part - 1];
-}
-long start = 0;
-for (int batch = 0; batch < rows.countBatches(); batch++) {
-int count = cuts.findParts(buffers.keys.loadBatch(rows, batch), parts);
-for (int index = 0; index < count; index++) {
-rows.copyRow(start + index, target, cursors[parts[index]]++);
-}
-start += count;
-}
-return cursors;
-}
+    long[] cursors = new long[cuts.countParts() + 1];
+    int[] parts = buffers.parts;
+    for (int batch = 0; batch < rows.countBatches(); batch++) {
+      int count = cuts.findParts(buffers.keys.loadBatch(rows, batch), parts);
+      for (int index = 0; index < count; index++) {
+        cursors[1 + parts[index]]++;
+      }
+    }
+    for (int part = 1; part < cursors.length; part++) {
+      cursors[part] += cursors[part - 1];
+    }
+    long start = 0;
+    for (int batch = 0; batch < rows.countBatches(); batch++) {
+      int count = cuts.findParts(buffers.keys.loadBatch(rows, batch), parts);
+      for (int index = 0; index < count; index++) {
+        rows.copyRow(start + index, target, cursors[parts[index]]++);
+      }
+      start += count;
+    }
+    return cursors;
+  }
 
-/** About one in {@link #step} of the distinct keys of some rows. Threads may add rows at once. */
+  /** About one in {@link #step} of the distinct keys of some rows. Threads may add rows at once. */
   final class Sample {
     private final long step;
     private final TileKeys keys = new TileKeys(layout.keyWordCount);
@@ -165,22 +173,22 @@ return cursors;
     }
 
     void addKeys(ColumnBatch batch, Buffers buffers) {
-long[] hashes = buffers.hashes;
-int[] rows = buffers.parts;
-batch.hashRows(layout.keyWordCount, hashes);
-int count = 0;
-for (int row = 0; row < batch.getRowCount(); row++) {
-rows[count] = row;
-count += (int) ((((hashes[row] >>> Integer.SIZE) & (step - 1)) - 1) >>> (Long.SIZE - 1));
-}
-synchronized (this) {
-for (int index = 0; index < count; index++) {
-keys.addKey(batch.columns, rows[index]);
-}
-}
-}
+      long[] hashes = buffers.hashes;
+      int[] rows = buffers.parts;
+      batch.hashRows(layout.keyWordCount, hashes);
+      int count = 0;
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        rows[count] = row;
+        count += (int) ((((hashes[row] >>> Integer.SIZE) & (step - 1)) - 1) >>> (Long.SIZE - 1));
+      }
+      synchronized (this) {
+        for (int index = 0; index < count; index++) {
+          keys.addKey(batch.columns, rows[index]);
+        }
+      }
+    }
 
-/** Returns each key's code, ascending. */
+    /** Returns each key's code, ascending. */
     private int[] listCodes(int axis) {
       int[] codes = new int[keys.size()];
       Arrays.setAll(codes, id -> layout.getCode(keys.getWord(id, layout.getWord(axis)), axis));
@@ -196,37 +204,37 @@ keys.addKey(batch.columns, rows[index]);
     private final int word;
     private final int partCount;
 
-private final int minCode;
+    private final int minCode;
 
-/** The part of each code from the one before the first cut, to the last cut. */
-private final int[] partsByCode;
+    /** The part of each code from the one before the first cut, to the last cut. */
+    private final int[] partsByCode;
 
-private Cuts(int level, int[] firstCodes) {
-this.level = level;
-axis = cutAxes[level];
-word = layout.getWord(axis);
-partCount = firstCodes.length + 1;
-minCode = firstCodes[0] - 1;
-partsByCode = new int[firstCodes[firstCodes.length - 1] - minCode + 1];
-for (int part = 1; part < partCount; part++) {
-int end = part < firstCodes.length ? firstCodes[part] - minCode : partsByCode.length;
-Arrays.fill(partsByCode, firstCodes[part - 1] - minCode, end, part);
-}
-}
+    private Cuts(int level, int[] firstCodes) {
+      this.level = level;
+      axis = cutAxes[level];
+      word = layout.getWord(axis);
+      partCount = firstCodes.length + 1;
+      minCode = firstCodes[0] - 1;
+      partsByCode = new int[firstCodes[firstCodes.length - 1] - minCode + 1];
+      for (int part = 1; part < partCount; part++) {
+        int end = part < firstCodes.length ? firstCodes[part] - minCode : partsByCode.length;
+        Arrays.fill(partsByCode, firstCodes[part - 1] - minCode, end, part);
+      }
+    }
 
-int countParts() {
-return partCount;
-}
+    int countParts() {
+      return partCount;
+    }
 
-/** Writes the part of each row to {@code parts}, and returns the number of rows. */
-int findParts(ColumnBatch batch, int[] parts) {
-int count = batch.getRowCount();
-layout.readCodes(batch.columns[word], count, axis, parts);
-int maxIndex = partsByCode.length - 1;
-for (int row = 0; row < count; row++) {
-parts[row] = partsByCode[Math.min(maxIndex, Math.max(0, parts[row] - minCode))];
-}
-return count;
-}
-}
+    /** Writes the part of each row to {@code parts}, and returns the number of rows. */
+    int findParts(ColumnBatch batch, int[] parts) {
+      int count = batch.getRowCount();
+      layout.readCodes(batch.columns[word], count, axis, parts);
+      int maxIndex = partsByCode.length - 1;
+      for (int row = 0; row < count; row++) {
+        parts[row] = partsByCode[Math.min(maxIndex, Math.max(0, parts[row] - minCode))];
+      }
+      return count;
+    }
+  }
 }

@@ -17,13 +17,21 @@ final class TupleInterner {
     return tuples;
   }
 
-  /** Returns the id of each of {@code batch}. */
-  int[] internTuples(TupleList batch) {
-    int[] ids = new int[batch.size()];
-    for (int index = 0; index < ids.length; index++) {
-      ids[index] = internTuple(batch.getBytes(), batch.getStart(index), batch.getEnd(index));
+  /**
+   * Writes to {@code target} the ids of the tuples of {@code batch} that {@code count} of {@code
+   * indexes} name, from {@code start} on.
+   *
+   * @param knownIds the id of each of {@code batch}, or -1 until it is first named
+   */
+  void internColumn(
+      TupleList batch, int[] knownIds, int[] indexes, int start, int count, long[] target) {
+    for (int row = 0; row < count; row++) {
+      int index = indexes[start + row];
+      if (knownIds[index] < 0) {
+        knownIds[index] = internTuple(batch.getBytes(), batch.getStart(index), batch.getEnd(index));
+      }
+      target[row] = knownIds[index];
     }
-    return ids;
   }
 
   int internTuple(byte[] bytes, int start, int end) {

@@ -7,14 +7,12 @@ import com.caravel.adrollup.serving.build.Fingerprints;
 import com.caravel.adrollup.serving.build.InputCodec;
 import com.caravel.adrollup.serving.build.TableFileBuilder;
 import com.caravel.adrollup.serving.build.TableVerifier;
-import com.caravel.adrollup.serving.placement.ServingSettings;
+import com.caravel.adrollup.serving.lifecycle.PageReader.PageSink;
+import com.caravel.adrollup.serving.lifecycle.PageReader.Source;
 import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.serving.shard.DigestMap;
 import com.caravel.adrollup.serving.shard.SealProtocol;
-import com.caravel.adrollup.serving.shard.SealProtocol.Cursor;
-import com.caravel.adrollup.serving.shard.SealProtocol.ExportRequest;
-import com.caravel.adrollup.serving.shard.SealProtocol.ExportResponse;
 import com.caravel.adrollup.serving.shard.SealProtocol.Selection;
 import com.caravel.adrollup.serving.table.CorruptTableException;
 import com.caravel.adrollup.serving.table.ServingTable;
@@ -26,30 +24,18 @@ import com.caravel.adrollup.transport.MemoryBudget;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongPredicate;
 
 /**
  * Builds one table from the rows of one replica of each shard, or verifies it against the
- * fingerprints of another. Confined to the event loop.
+ * fingerprints of another. {@link TableParts} replace the shards' rows where they can. Confined to
+ * the event loop.
  */
 final class SealReader {
-  /** A page may wait for a slow replica's other exports. */
-  private static final long PAGE_TIMEOUT_MS = 30_000;
-
-  /** The shards whose pages are requested at a time. */
-  private static final int STREAM_COUNT = 4;
-
   /** A multiple of every number of replicas. */
   private static final int ROTATION_COUNT = 6;
 
@@ -62,12 +48,13 @@ final class SealReader {
   /** An open day's rows are built several times, and each table is read only briefly. */
   private static final int OPEN_DAY_BUDGET_DIVISOR = 2;
 
-  /** Consumes the payload of a page, and returns when it is done. */
-  private interface PageSink {
-    CompletableFuture<?> addPage(ByteBuffer payload);
+  /** Consumes some advertisers of a part, on a worker. */
+  private interface PartSink {
+    void addPart(ServingTable part, LongPredicate isSelected) throws IOException;
   }
 
-  private record Source(String nodeName, Selection selection) {}
+  /** The digests of the rows that were read, and the replicas that sent any. */
+  private record Input(DigestMap digests, List<String> sourceNodes) {}
 
   private final NodeEnvironment environment;
   private final EventLoop loop;
@@ -120,8 +107,8 @@ final class SealReader {
   }
 
   /** Builds the table at {@code path}, which the caller deletes after a failure. */
-  CompletableFuture<StoredTable> buildTable(TableId id, String path, long heapBytes) {
-    List<Source> sources = selectSources(id.buildId(), List.of());
+  CompletableFuture<StoredTable> buildTable(
+      TableId id, String path, long heapBytes, List<StoredTable> candidates) {
     TableFileBuilder builder =
         new TableFileBuilder(
             environment.disk(), path, spec, createLimits(heapBytes), lane.getHelpers());
@@ -135,19 +122,25 @@ final class SealReader {
     return Steps.closeAfter(
         loop,
         builder,
-        new PageReader(sources, /* fingerprintsOnly= */ false, sink)
-            .readPages()
+        Futures.invokeSafely(
+                () ->
+                    readRows(
+                        selectSources(id.buildId(), List.of()),
+                        candidates,
+                        /* fingerprintsOnly= */ false,
+                        sink,
+                        builder::addTable))
             .thenCompose(
-                digests ->
+                input ->
                     lane.runTask(
                         () -> {
                           builder.finishTable(
                               Json.toBytes(
                                   new TableManifest(
                                       id,
-                                      digests,
+                                      input.digests(),
                                       goal.excludedAdvertisers(),
-                                      sources.stream().map(Source::nodeName).toList(),
+                                      input.sourceNodes(),
                                       omittedDimensions,
                                       goal.declaredDimensions())));
                           return StoredTable.readManifest(environment.disk(), path);
@@ -156,9 +149,9 @@ final class SealReader {
 
   /**
    * Fails with {@link CorruptTableException} unless {@code table} has exactly the shards' sums and
-   * digests.
+   * digests, or if one of {@code candidates} is corrupt.
    */
-  CompletableFuture<?> verifyTable(StoredTable table) {
+  CompletableFuture<?> verifyTable(StoredTable table, List<StoredTable> candidates) {
     // Other replicas than the builder's, so that wrong rows of one replica do not pass.
     List<Source> sources =
         selectSources(table.getId().buildId(), table.getManifest().sourceNodes());
@@ -168,9 +161,96 @@ final class SealReader {
           fingerprints.addEncodedTotals(payload);
           return CompletableFuture.completedFuture(true);
         };
-    return new PageReader(sources, /* fingerprintsOnly= */ true, sink)
+    return readRows(
+            sources,
+            candidates,
+            /* fingerprintsOnly= */ true,
+            sink,
+            (part, isSelected) -> TableVerifier.addFingerprints(part, isSelected, fingerprints))
+        .thenCompose(input -> lane.runTask(() -> checkTable(table, input.digests(), fingerprints)));
+  }
+
+  /**
+   * Passes the advertisers that {@code candidates} have exactly to partSink, and then the others to
+   * pageSink.
+   */
+  private CompletableFuture<Input> readRows(
+      List<Source> sources,
+      List<StoredTable> candidates,
+      boolean fingerprintsOnly,
+      PageSink pageSink,
+      PartSink partSink) {
+    if (candidates.isEmpty()) {
+      return readShards(sources, TableParts.NONE, fingerprintsOnly, pageSink);
+    }
+    return fetchDigests(sources)
+        .thenCompose(
+            expected ->
+                lane.runTask(() -> TableParts.matchDigests(candidates, expected))
+                    .thenCompose(
+                        parts ->
+                            readParts(parts, partSink)
+                                .thenCompose(
+                                    _ ->
+                                        readShards(
+                                            parts.digests().equals(expected) ? List.of() : sources,
+                                            parts,
+                                            fingerprintsOnly,
+                                            pageSink))));
+  }
+
+  private CompletableFuture<DigestMap> fetchDigests(List<Source> sources) {
+    return Futures.collectAll(
+            sources.stream()
+                .map(
+                    source ->
+                        Steps.callWithRetries(
+                                environment,
+                                source.nodeName(),
+                                SealProtocol.SELECT_DIGESTS,
+                                source.selection(),
+                                PageReader.PAGE_TIMEOUT_MS)
+                            .thenApply(Message::body))
+                .toList())
+        .thenApply(DigestMap::sumMaps);
+  }
+
+  private CompletableFuture<?> readParts(TableParts parts, PartSink sink) {
+    Iterator<StoredTable> tables = parts.tables().iterator();
+    return Futures.repeatWhile(
+        loop,
+        () -> {
+          if (!tables.hasNext()) {
+            return CompletableFuture.completedFuture(false);
+          }
+          StoredTable part = tables.next();
+          return lane.runTask(
+              () -> {
+                try (ServingTable opened = part.openTable()) {
+                  sink.addPart(opened, parts::hasAdvertiser);
+                  return true;
+                }
+              });
+        });
+  }
+
+  private CompletableFuture<Input> readShards(
+      List<Source> sources, TableParts parts, boolean fingerprintsOnly, PageSink sink) {
+    List<Source> remaining =
+        sources.stream()
+            .map(
+                source ->
+                    new Source(
+                        source.nodeName(),
+                        source.selection().excludeAdvertisers(parts.digests().streamKeys())))
+            .toList();
+    return new PageReader(environment, remaining, fingerprintsOnly, sink)
         .readPages()
-        .thenCompose(digests -> lane.runTask(() -> checkTable(table, digests, fingerprints)));
+        .thenApply(
+            digests ->
+                new Input(
+                    DigestMap.sumMaps(List.of(digests, parts.digests())),
+                    sources.stream().map(Source::nodeName).toList()));
   }
 
   private boolean checkTable(StoredTable table, DigestMap digests, Fingerprints fingerprints) {
@@ -225,88 +305,5 @@ final class SealReader {
             MemoryBudget.TABLE_BUILDS.getBytes(),
             (int) Math.min(TupleList.MAX_BYTES, heapBytes / HEAP_BYTES_PER_DICTIONARY_BYTE))
         .withBytesPerEvent(bytesPerEvent / (key.saved().isSealed() ? 1 : OPEN_DAY_BUDGET_DIVISOR));
-  }
-
-  /** Reads several shards at a time, and passes their pages to a sink one after another. */
-  private final class PageReader {
-    private final Iterator<Source> sources;
-    private final boolean fingerprintsOnly;
-    private final PageSink sink;
-    private final List<DigestMap> digestsBySource = new ArrayList<>();
-
-    /** Completes when the sink has consumed all pages so far, or has failed. */
-    private CompletableFuture<?> consumption = CompletableFuture.completedFuture(true);
-
-    private @Nullable Throwable firstFailure;
-
-    PageReader(List<Source> sources, boolean fingerprintsOnly, PageSink sink) {
-      // Nodes start with different shards, so that partitions wait less for each other's reads.
-      List<Source> rotated = new ArrayList<>(sources);
-      Collections.rotate(rotated, environment.random().nextInt());
-      this.sources = rotated.iterator();
-      this.fingerprintsOnly = fingerprintsOnly;
-      this.sink = sink;
-    }
-
-    /** Returns the digests of the rows by advertiser. It ends only when the sink is idle. */
-    CompletableFuture<DigestMap> readPages() {
-      return Futures.collectAll(Stream.generate(this::readSources).limit(STREAM_COUNT).toList())
-          .thenCompose(
-              _ ->
-                  firstFailure == null
-                      ? CompletableFuture.completedFuture(DigestMap.sumMaps(digestsBySource))
-                      : CompletableFuture.failedFuture(firstFailure));
-    }
-
-    private CompletableFuture<Boolean> readSources() {
-      return Futures.repeatWhile(
-              loop,
-              () ->
-                  sources.hasNext() && firstFailure == null
-                      ? readSource(sources.next()).thenApply(_ -> true)
-                      : CompletableFuture.completedFuture(false))
-          .handle(
-              (_, failure) -> {
-                firstFailure = firstFailure == null ? failure : firstFailure;
-                return true;
-              });
-    }
-
-    private CompletableFuture<?> readSource(Source source) {
-      AtomicReference<@Nullable Cursor> cursor = new AtomicReference<>(Cursor.START);
-      AtomicLong missingRowCount = new AtomicLong();
-      return Futures.repeatWhile(
-          loop,
-          () ->
-              requestPage(source, Objects.requireNonNull(cursor.get()))
-                  .thenCompose(
-                      page -> {
-                        ExportResponse response = page.body();
-                        digestsBySource.add(response.digests());
-                        cursor.set(response.nextCursor());
-                        missingRowCount.addAndGet(
-                            response.digests().countRows() - response.scannedRowCount());
-                        if (cursor.get() == null && missingRowCount.get() != 0) {
-                          throw new IllegalStateException(
-                              "%s has missingRowCount=%s, expected 0"
-                                  .formatted(source, missingRowCount));
-                        }
-                        consumption = consumption.thenCompose(_ -> sink.addPage(page.payload()));
-                        return consumption.thenApply(
-                            _ -> cursor.get() != null && firstFailure == null);
-                      }));
-    }
-
-    private CompletableFuture<Message<ExportResponse>> requestPage(Source source, Cursor cursor) {
-      if (!environment.settings().get(ServingSettings.ENABLED)) {
-        throw new CancellationException("Serving tables were turned off");
-      }
-      return Steps.callWithRetries(
-          environment,
-          source.nodeName(),
-          SealProtocol.EXPORT,
-          new ExportRequest(source.selection(), cursor, fingerprintsOnly),
-          PAGE_TIMEOUT_MS);
-    }
   }
 }

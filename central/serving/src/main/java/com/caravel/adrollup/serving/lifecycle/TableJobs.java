@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.lifecycle;
 
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.serving.lifecycle.TableTransfer.Copy;
 import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.serving.table.CorruptTableException;
@@ -80,7 +81,7 @@ final class TableJobs {
     if (source.isPresent()) {
       return new Job(
           slots.estimateCopyBytes(assignment, source.get().verified()),
-          () -> writeTable(assignment, path -> copyTable(source.get(), layout, path)));
+          () -> writeTable(assignment, path -> copyTable(assignment, source.get(), layout, path)));
     }
     int timeoutRoundCount =
         copies.isEmpty()
@@ -115,7 +116,10 @@ final class TableJobs {
             assignment.listOmittedDimensions());
     TableId id = reader.createId(assignment.getFailureCount());
     transfer.addRunningBuild(id);
-    return Futures.invokeSafely(() -> reader.buildTable(id, path, heapBytes))
+    return Futures.invokeSafely(
+            () ->
+                reader.buildTable(
+                    id, path, heapBytes, listParts(assignment, assignment.listOmittedDimensions())))
         .whenComplete((_, _) -> transfer.removeRunningBuild(id))
         .thenAccept(
             table -> {
@@ -124,7 +128,8 @@ final class TableJobs {
             });
   }
 
-  private CompletableFuture<?> copyTable(Copy source, DayLayout layout, String path) {
+  private CompletableFuture<?> copyTable(
+      Assignment assignment, Copy source, DayLayout layout, String path) {
     return transfer
         .fetchTable(source, path, slots.getLane(layout))
         .thenCompose(
@@ -138,20 +143,31 @@ final class TableJobs {
                             slots.getLane(layout),
                             source.id().key(),
                             table.getManifest().omittedDimensions())
-                        .verifyTable(table)
+                        .verifyTable(
+                            table, listParts(assignment, table.getManifest().omittedDimensions()))
                         .thenApply(_ -> table))
         .whenComplete(
             (_, failure) -> {
               if (failure != null
-                  && Futures.unwrap(failure) instanceof CorruptTableException corruption) {
+                  && Futures.unwrap(failure) instanceof CorruptTableException corruption
+                  && corruption.getPath().equals(path)) {
                 transfer.rejectCopy(source, corruption);
               }
             })
         .thenCompose(store::addVerified);
   }
 
+  /** After a failure the parts are in doubt, so only the shards are read. */
+  private List<StoredTable> listParts(Assignment assignment, List<Dimension> omittedDimensions) {
+    return assignment.getFailureCount() > 0
+        ? List.of()
+        : TableParts.listCandidates(
+            store, assignment.key, omittedDimensions, assignment.goal.declaredDimensions());
+  }
+
   /**
-   * Runs {@code writer} on a new path if the disk has space, and deletes the file after a failure.
+   * Runs {@code writer} on a new path if the disk has space, and deletes the file and any corrupt
+   * part after a failure.
    */
   private CompletableFuture<Boolean> writeTable(
       Assignment assignment, Function<String, CompletableFuture<?>> writer) {
@@ -163,6 +179,9 @@ final class TableJobs {
             (_, failure) -> {
               if (failure != null) {
                 var _ = store.deleteFile(path);
+                if (Futures.unwrap(failure) instanceof CorruptTableException corruption) {
+                  store.deleteCorruptTable(corruption);
+                }
               }
             })
         .thenApply(_ -> true);

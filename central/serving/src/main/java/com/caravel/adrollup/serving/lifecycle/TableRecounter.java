@@ -58,7 +58,8 @@ public final class TableRecounter {
                   .filter(table -> table.getId().equals(request.body()))
                   .ifPresent(
                       table ->
-                          store.deleteCorruptTable(
+                          discardTable(
+                              table,
                               new CorruptTableException(
                                   table.getPath(), "It failed the recount on " + caller)));
               return CompletableFuture.completedFuture(Empty.MESSAGE);
@@ -108,7 +109,7 @@ public final class TableRecounter {
                             maintainer.getLane(layout),
                             key,
                             table.getManifest().omittedDimensions())
-                        .verifyTable(table)
+                        .verifyTable(table, /* candidates= */ List.of())
                         .thenApply(_ -> true))
             .whenComplete(
                 (_, failure) -> {
@@ -144,6 +145,17 @@ public final class TableRecounter {
                                     Message.of(table.getId()),
                                     DISCARD_TIMEOUT_MS))
                     .toArray(CompletableFuture<?>[]::new))
-            .whenComplete((_, _) -> store.deleteCorruptTable(corruption));
+            .whenComplete((_, _) -> discardTable(table, corruption));
+  }
+
+  /** Also deletes the tables of its ranges, from which it may have been joined. */
+  private void discardTable(StoredTable table, CorruptTableException corruption) {
+    TableKey key = table.getId().key();
+    store.deleteCorruptTable(corruption);
+    store.deleteTables(
+        manifest ->
+            manifest.id().key().slot().equals(key.slot())
+                && manifest.id().key().dayStartMs() == key.dayStartMs()
+                && !manifest.id().key().saved().isSealed());
   }
 }

@@ -50,6 +50,10 @@ final class RowChunk {
   private int rowCount;
   private long valueBytes;
 
+  /** Keeps the loads of prefetches alive. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedBits;
+
   /** Creates a chunk of up to {@code maxRowCount} rows, or of fewer if their values are long. */
   RowChunk(List<Axis> keyAxes, int maxRowCount) {
     this.maxRowCount = maxRowCount;
@@ -186,6 +190,10 @@ final class RowChunk {
       int[][] valueCodes = new int[dimensions.size()][count];
       for (int column = 0; column < valueCodes.length; column++) {
         source.projectCodes(dimensions.get(column), tupleCodes, count, valueCodes[column]);
+        if (valueCodes.length > 1) {
+          prefetchedBits |=
+              source.prefetchValues(dimensions.get(column), valueCodes[column], count);
+        }
       }
       for (int index = 0; index < count; index++) {
         int id = valueCodes.length == 1 ? values.internKey(valueCodes[0][index]) : tuples.size();

@@ -56,8 +56,20 @@ public final class SealExporter {
 
   public void registerEndpoints() {
     environment.rpc().register(SealProtocol.EXPORT, (_, request) -> exportPage(request.body()));
+    environment
+        .rpc()
+        .register(SealProtocol.SELECT_DIGESTS, (_, request) -> selectDigests(request.body()));
     // Cached pages may have the rows of an advertiser that the new topology purges.
     environment.topologyStore().addListener(_ -> cache.clearPages());
+  }
+
+  private CompletableFuture<Message<DigestMap>> selectDigests(Selection selection) {
+    DigestMap digests = index.getAdvertisers(selection.seal());
+    return environment
+        .loop()
+        .offload(
+            WorkerPool.TABLE_EXPORT,
+            () -> Message.of(digests.filterKeys(selection::containsAdvertiser)));
   }
 
   private CompletableFuture<Message<ExportResponse>> exportPage(ExportRequest request) {
@@ -103,15 +115,17 @@ public final class SealExporter {
         rows.rowCount() >= MIN_SUMMED_ROW_COUNT && request.selection().slot().isSummary();
     TablePartition partition = request.selection().slot().toPartition();
     List<ByteBuffer> payloads = new ArrayList<>();
-    rows.splitRows(
-        keyAxes,
-        partition.dimension(),
-        partition.count(),
-        page ->
-            payloads.add(
-                request.fingerprintsOnly()
-                    ? new Fingerprints().addRows(page).encodeTotals()
-                    : InputCodec.encodeRows(sumsRows ? page.sumRows() : page)));
+    if (request.fingerprintsOnly()) {
+      int[] partitions = rows.findPartitions(keyAxes, partition.dimension(), partition.count());
+      Fingerprints.divideRows(rows, partitions, partition.count())
+          .forEach(fingerprints -> payloads.add(fingerprints.encodeTotals()));
+    } else {
+      rows.splitRows(
+          keyAxes,
+          partition.dimension(),
+          partition.count(),
+          page -> payloads.add(InputCodec.encodeRows(sumsRows ? page.sumRows() : page)));
+    }
     return new PageCache.Pages(
         payloads,
         new ExportResponse(

@@ -7,6 +7,8 @@ import com.caravel.adrollup.store.SavedRange;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Endpoint;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The messages with which any central node reads a replica's seals. */
@@ -20,6 +22,10 @@ public final class SealProtocol {
 
   public static final Endpoint<Seal, SealSummary> SUMMARIZE =
       new Endpoint<>("serving.summarize_seal", Seal.class, SealSummary.class, Access.CENTRAL);
+
+  /** Returns the digests of the advertisers that an export would send, and reads no row. */
+  public static final Endpoint<Selection, DigestMap> SELECT_DIGESTS =
+      new Endpoint<>("serving.select_digests", Selection.class, DigestMap.class, Access.CENTRAL);
 
   /**
    * The response's payload is a page of rows, by {@link InputCodec}, or their {@link Fingerprints}.
@@ -88,6 +94,14 @@ public final class SealProtocol {
   /** The events of a seal that belong in one table. */
   public record Selection(
       Seal seal, TableSlot slot, List<Dimension> dimensions, List<Long> excludedAdvertisers) {
+    public Selection excludeAdvertisers(LongStream advertisers) {
+      return new Selection(
+          seal,
+          slot,
+          dimensions,
+          Stream.concat(excludedAdvertisers.stream(), advertisers.boxed()).toList());
+    }
+
     boolean containsAdvertiser(long advertiser) {
       return slot.containsAdvertiser(advertiser) && !excludedAdvertisers.contains(advertiser);
     }

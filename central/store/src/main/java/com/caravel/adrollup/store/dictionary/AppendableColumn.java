@@ -106,6 +106,18 @@ final class AppendableColumn implements Column {
   }
 
   @Override
+  public int prefetchValues(int[] valueCodes, int count) {
+    while (successor == null) {
+      try {
+        return values.prefetchCodes(valueCodes, count);
+      } catch (IllegalStateException _) {
+        NativeMemory.recoverRead();
+      }
+    }
+    return successor.prefetchValues(valueCodes, count);
+  }
+
+  @Override
   public int findValueCode(byte[] value) {
     while (successor == null) {
       try {

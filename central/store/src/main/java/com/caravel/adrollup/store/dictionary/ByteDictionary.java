@@ -19,6 +19,8 @@ final class ByteDictionary {
   /** Hashes are part of stored digests, so this function must never change. */
   private static final Hasher64 HASHER = Hashing.wyhashFinal4();
 
+  private static final int PREFETCHED_ENTRY_BYTES = 32;
+
   private final NativeBuffer entries;
   private final NativeBuffer entryWordsByCode;
   private final NativeBuffer slots;
@@ -165,6 +167,22 @@ final class ByteDictionary {
   MemorySegment sliceEntry(int code) {
     int entryWord = entryWordsByCode.getMemory().getAtIndex(LittleEndian.INT_LAYOUT, code);
     return entries.getMemory().asSlice(getEntryOffset(entryWord));
+  }
+
+  /** Loads the start of the entries of codes[0, count), and returns the sum of what it has read. */
+  int prefetchCodes(int[] codes, int count) {
+    MemorySegment entryWords = entryWordsByCode.getMemory();
+    MemorySegment memory = entries.getMemory();
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      long offset = getEntryOffset(entryWords.getAtIndex(LittleEndian.INT_LAYOUT, codes[index]));
+      sum +=
+          memory.get(ValueLayout.JAVA_BYTE, offset)
+              + memory.get(
+                  ValueLayout.JAVA_BYTE,
+                  Math.min(offset + PREFETCHED_ENTRY_BYTES, memory.byteSize()) - 1);
+    }
+    return sum;
   }
 
   byte[] getBytes(int code) {

@@ -16,6 +16,9 @@ sealed interface Column permits AppendableColumn, MappedColumn {
   /** Returns a copy of a value: UTF-8, or a big-endian 64-bit number. */
   byte[] getValue(int valueCode);
 
+  /** See {@link com.caravel.adrollup.store.StoreDictionary#prefetchValues}. */
+  int prefetchValues(int[] valueCodes, int count);
+
   /** Returns the code of value, or -1. */
   int findValueCode(byte[] value);
 

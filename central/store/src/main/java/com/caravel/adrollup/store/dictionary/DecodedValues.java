@@ -38,6 +38,14 @@ final class DecodedValues {
     return Arrays.copyOfRange(bytes, offsets[rank], offsets[rank + 1]);
   }
 
+  int prefetchRanks(int[] ranks) {
+    int sum = 0;
+    for (int index = 0; index < ranks.length && bytes.length > 0; index++) {
+      sum += bytes[Math.min(offsets[ranks[index]], bytes.length - 1)];
+    }
+    return sum;
+  }
+
   /** Returns the rank of value, or -1. */
   int findRank(byte[] value) {
     for (int probe = hashValue(value); ; probe++) {

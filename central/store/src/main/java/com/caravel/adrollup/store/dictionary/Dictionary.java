@@ -332,6 +332,11 @@ public final class Dictionary implements StoreDictionary {
     return getColumn(dimension).getValue(valueCode);
   }
 
+  @Override
+  public int prefetchValues(Dimension dimension, int[] valueCodes, int count) {
+    return getColumn(dimension).prefetchValues(valueCodes, count);
+  }
+
   private Column getColumn(Dimension dimension) {
     return getGroup(dimension.getGroup()).getColumn(dimension.getIndexInGroup());
   }

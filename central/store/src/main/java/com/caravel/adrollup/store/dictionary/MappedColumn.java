@@ -91,6 +91,13 @@ final class MappedColumn implements Column {
   }
 
   @Override
+  public int prefetchValues(int[] valueCodes, int count) {
+    int[] ranks = new int[count];
+    ranksByCode.mapCodes(valueCodes, count, ranks);
+    return values.prefetchRanks(ranks);
+  }
+
+  @Override
   public int findValueCode(byte[] value) {
     int rank = values.findRank(value);
     return rank < 0 ? -1 : codesByRank.mapCode(rank);

@@ -78,6 +78,14 @@ final class SortedValues {
     return decoded != null ? decoded.getValue(rank) : THREAD_READERS.get().readValue(this, rank);
   }
 
+  /**
+   * Loads the decoded values of ranks, if there are any, and returns the sum of what it has read.
+   */
+  int prefetchRanks(int[] ranks) {
+    DecodedValues decoded = copy.findValue(0);
+    return decoded == null ? 0 : decoded.prefetchRanks(ranks);
+  }
+
   /** Returns the rank of value, or -1. */
   int findRank(byte[] value) {
     DecodedValues decoded = copy.findValue(READS_PER_SEARCH);

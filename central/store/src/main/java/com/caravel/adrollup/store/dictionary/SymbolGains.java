@@ -11,6 +11,8 @@ import java.util.PriorityQueue;
  * each round of training, so they are in primitive arrays. Not thread-safe.
  */
 final class SymbolGains {
+  private static final int MAX_COUNTED_GAIN = 4_095;
+
   private final int slotBits;
   private final long[] symbolBytes;
   private final byte[] lengths;
@@ -40,7 +42,7 @@ final class SymbolGains {
         Comparator.<Integer>comparingInt(slot -> gains[slot])
             .thenComparing(this::getSymbol, Symbol.ORDER.reversed());
     PriorityQueue<Integer> best = new PriorityQueue<>(worstFirst);
-    int minGain = 1;
+    int minGain = findMinGain(count);
     for (int slot = 0; slot < gains.length; slot++) {
       if (gains[slot] >= minGain) {
         best.add(slot);
@@ -51,6 +53,19 @@ final class SymbolGains {
     }
     Arrays.fill(gains, 0);
     return best.stream().map(this::getSymbol).sorted(Symbol.ORDER).toList();
+  }
+
+  /** Returns a gain that at least count symbols reach, or 1. Most candidates have less. */
+  private int findMinGain(int count) {
+    int[] countsByGain = new int[MAX_COUNTED_GAIN + 1];
+    for (int gain : gains) {
+      countsByGain[Math.min(gain, MAX_COUNTED_GAIN)]++;
+    }
+    int minGain = MAX_COUNTED_GAIN;
+    for (int total = countsByGain[minGain]; total < count && minGain > 1; ) {
+      total += countsByGain[--minGain];
+    }
+    return minGain;
   }
 
   private Symbol getSymbol(int slot) {

@@ -38,6 +38,9 @@ final class UnionUpdater {
   private static final Logger LOG = LoggerFactory.getLogger(UnionUpdater.class);
   private static final String PATH = StoreDirectory.getPath(UnionFile.FILE_NAME);
 
+  /** Updates take at most the inverse of this share of the time, as while a backfill is sealed. */
+  private static final int TIME_SHARE_DIVISOR = 6;
+
   private final StoreState state;
 
   /** The groups whose live tuples a background task is looking up. */
@@ -167,8 +170,7 @@ final class UnionUpdater {
         .whenComplete(
             (_, _) -> {
               Optional.ofNullable(file).ifPresent(UnionFile::release);
-              // Updates take at most half of the time, however often the dictionaries change.
-              nextStepTimeMs = 2 * state.getMonotonicMs() - startMs;
+              nextStepTimeMs = startMs + TIME_SHARE_DIVISOR * (state.getMonotonicMs() - startMs);
             });
   }
 
