@@ -1,5 +1,7 @@
 package com.caravel.adrollup.benchmarks.compare;
 
+import com.caravel.adrollup.benchmarks.load.WideCluster;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.benchmarks.load.WorkloadOptions;
 import com.caravel.adrollup.benchmarks.peer.AdrollupSystem;
 import com.caravel.adrollup.benchmarks.peer.ClickHouseSystem;
@@ -107,6 +109,9 @@ public final class CompareCommand implements Callable<Integer> {
       description = "A setting of the adrollup cluster.")
   private Map<String, String> settings = new TreeMap<>();
 
+  @Option(names = "--wide-schema", description = "Uses the wide data set, with 40 dimensions, 10 types and 8 amounts. Not for DuckDB.")
+  private boolean isWide;
+
   @Option(names = "--child", hidden = true)
   private @Nullable SystemName childSystem;
 
@@ -117,9 +122,12 @@ public final class CompareCommand implements Callable<Integer> {
           "--chdb-library=%s does not exist. Install it with: npm install --prefix target/chdb chdb@3.4.0"
               .formatted(chdbLibrary));
     }
+    if (isWide && systems.contains(SystemName.DUCKDB)) {
+      throw new IOException("--wide-schema needs --systems without duckdb");
+    }
     Plan plan = openPlan();
     if (childSystem != null) {
-      measureSystem(childSystem, workload.createHistory(plan.historyEndMs()));
+      measureSystem(childSystem, workload.createHistory(plan.historyEndMs(), isWide));
       return 0;
     }
     for (SystemName system : systems) {
@@ -132,13 +140,13 @@ public final class CompareCommand implements Callable<Integer> {
     Path file = Files.createDirectories(outputDirectory).resolve("plan.json");
     if (!Files.exists(file)) {
       Json.MAPPER.writeValue(
-          file.toFile(), new Plan(workload.seed, System.currentTimeMillis(), workload.toString()));
+          file.toFile(), new Plan(workload.seed, System.currentTimeMillis(), describeWorkload()));
     }
     Plan plan = Json.MAPPER.readValue(file.toFile(), Plan.class);
     if (!spec.commandLine().getParseResult().hasMatchedOption("--seed")) {
       workload.seed = plan.seed();
     }
-    if (!plan.workload().equals(workload.toString())) {
+    if (!plan.workload().equals(describeWorkload())) {
       throw new IOException(
           "--output-dir=%s has results of another workload: %s"
               .formatted(outputDirectory, plan.workload()));
@@ -146,9 +154,12 @@ public final class CompareCommand implements Callable<Integer> {
     return plan;
   }
 
-  private void measureSystem(SystemName name, EventGenerator history)
+  private String describeWorkload() { return workload + (isWide ? ", wide data set" : ""); }
+
+private void measureSystem(SystemName name, EventGenerator history)
       throws IOException, InterruptedException, TimeoutException {
-    try (MeasuredSystem system = startSystem(name)) {
+    try (MeasuredSystem system = startSystem(name, history.getCatalog().getSchema())) {
+      if (isWide && name == SystemName.ADROLLUP) { WideCluster.declareFields(getDataDirectory(name)); }
       Measurement result =
           readMeasurement(name).orElse(Measurement.createEmpty(system.getVersion()));
       boolean isCached = false;
@@ -210,11 +221,11 @@ public final class CompareCommand implements Callable<Integer> {
     }
   }
 
-  private MeasuredSystem startSystem(SystemName system) throws IOException, InterruptedException {
+  private MeasuredSystem startSystem(SystemName system, Schema schema) throws IOException, InterruptedException {
     Path directory = getDataDirectory(system);
     return switch (system) {
       case ADROLLUP -> new AdrollupSystem(directory, settings);
-      case CLICKHOUSE -> new ClickHouseSystem(directory, chdbLibrary);
+      case CLICKHOUSE -> new ClickHouseSystem(directory, chdbLibrary, schema);
       case DUCKDB -> new DuckDbSystem(directory);
     };
   }
@@ -264,7 +275,7 @@ public final class CompareCommand implements Callable<Integer> {
     }
     PrintWriter output = spec.commandLine().getOut();
     ComparisonTable table = new ComparisonTable(measurements);
-    output.println(workload);
+    output.println(describeWorkload());
     table.printFigures(output);
     return table.compareAnswers(output);
   }

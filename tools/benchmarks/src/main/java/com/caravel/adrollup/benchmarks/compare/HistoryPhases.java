@@ -1,5 +1,8 @@
 package com.caravel.adrollup.benchmarks.compare;
 
+import java.util.SplittableRandom;
+import com.caravel.adrollup.workload.WideQueries;
+import com.caravel.adrollup.workload.QueryClass;
 import com.caravel.adrollup.benchmarks.load.ClosedLoop;
 import com.caravel.adrollup.benchmarks.load.QueryDriver;
 import com.caravel.adrollup.benchmarks.load.QuerySelection;
@@ -65,6 +68,25 @@ record HistoryPhases(MeasuredSystem system, EventGenerator history, Measurement 
     QueryDriver.describeSlowest(samples).forEach(System.err::println);
     result.addLatencies("first-time", samples);
     result.addLatencies("repeated", executeQueries("repeated", timedQueries));
+    List<GeneratedQuery> dashboards = timedQueries.stream().filter(query -> query.queryClass() == QueryClass.DASHBOARD).toList();
+    measureDashboards("dashboards", dashboards);
+    if (!history.getCatalog().getSchema().isEmpty()) {
+      SplittableRandom random = new SplittableRandom(1);
+      measureDashboards(
+          "declared dashboards",
+          dashboards.stream()
+              .flatMap(query -> WideQueries.replaceBreakdown(query.request(), random).map(request -> new GeneratedQuery(query.queryClass(), query.isLargeAdvertiser(), request)).stream())
+              .toList());
+    }
+  }
+
+  /** Times the second of two executions. */
+  private void measureDashboards(String label, List<GeneratedQuery> queries) throws IOException, InterruptedException {
+    executeQueries(label, queries);
+    double startSeconds = system.getCpuSeconds();
+    List<QueryDriver.Sample> samples = executeQueries(label, queries);
+    result.addFigure(label + " CPU ms", (system.getCpuSeconds() - startSeconds) * 1e3 / queries.size());
+    result.addLatencies(label, samples);
   }
 
   /** Times first-time queries while the page cache is limited to about pageCacheBytes. */
@@ -92,7 +114,7 @@ record HistoryPhases(MeasuredSystem system, EventGenerator history, Measurement 
             .mapToLong(name -> totals.get(name).asLong())
             .sum();
     double logarithmSum = 0;
-    for (ScanShape shape : ScanShape.values()) {
+    for (ScanShape shape : ScanShape.listShapes(history)) {
       JsonNode request = shape.createRequest(history);
       long startNanos = System.nanoTime();
       double scanRate = repeatScan(request);
@@ -103,7 +125,7 @@ record HistoryPhases(MeasuredSystem system, EventGenerator history, Measurement 
       result.addFigure("scan " + shape.getLabel(), rowCount / 1e6 * scanRate);
       logarithmSum += Math.log(rowCount / 1e6 * scanRate);
     }
-    result.addFigure("scan geometric mean", Math.exp(logarithmSum / ScanShape.values().length));
+    result.addFigure("scan geometric mean", Math.exp(logarithmSum / ScanShape.listShapes(history).size()));
   }
 
   /**

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.benchmarks.compare;
 
+import java.util.List;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.workload.EventGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -25,7 +26,10 @@ public enum ScanShape {
   ALL_DIMENSIONS(
       "campaign ad_group creative publisher placement country region device os browser ad_format",
       "[]"),
-  TOP_N("creative placement", "[]");
+  TOP_N("creative placement", "[]"),
+  DECLARED_FEW_GROUPS("gender connection", "[]"),
+  DECLARED_MANY_GROUPS("city", "[]"),
+  DECLARED_PAGE_URLS("page_url", "[]");
 
   private final String keys;
   private final String filters;
@@ -33,6 +37,11 @@ public enum ScanShape {
   ScanShape(String keys, String filters) {
     this.keys = keys;
     this.filters = filters;
+  }
+
+  /** Returns the shapes that the events of history have the fields for. */
+  static List<ScanShape> listShapes(EventGenerator history) {
+    return Arrays.stream(values()).filter(shape -> !shape.name().startsWith("DECLARED_") || !history.getCatalog().getSchema().isEmpty()).toList();
   }
 
   String getLabel() {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.benchmarks.load;
 
+import com.caravel.adrollup.workload.Catalog;
 import com.caravel.adrollup.workload.EventGenerator;
 import java.time.Duration;
 import java.util.Objects;
@@ -48,7 +49,12 @@ public final class WorkloadOptions {
   private @Nullable Integer batchSize;
 
   public EventGenerator createHistory(long endMs) {
-    return new EventGenerator(seed, historyEventCount, endMs - HISTORY_DURATION.toMillis(), endMs);
+    return createHistory(endMs, /* isWide= */ false);
+  }
+
+  public EventGenerator createHistory(long endMs, boolean isWide) {
+    Catalog catalog = new Catalog(seed);
+    return new EventGenerator(isWide ? catalog.withWideSchema() : catalog, historyEventCount, endMs - HISTORY_DURATION.toMillis(), endMs);
   }
 
   /** Returns the events in one request to adrollup. */

@@ -1,14 +1,15 @@
 package com.caravel.adrollup.benchmarks.peer;
 
+import com.caravel.adrollup.model.schema.DeclaredField;
+import com.caravel.adrollup.model.schema.Schema;
 import static com.caravel.adrollup.benchmarks.peer.SqlTimeKeys.HOUR_MS;
 
 import com.caravel.adrollup.benchmarks.peer.SqlDialect.Rollup;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** ClickHouse's tables. journal/peer-comparison.md has the measurements behind each choice. */
-final class ClickHouseSchema {
-  static final SqlDialect DIALECT =
+/** ClickHouse's tables. journal/peer-comparison.md has the measurements behind each choice. Declared fields are columns of the raw table, and in no view. */
+record ClickHouseSchema(Schema schema) { private static final SqlDialect DIALECT =
       new SqlDialect(
           List.of(
               new Rollup(HOUR_MS / 4, List.of("campaign")),
@@ -22,29 +23,27 @@ final class ClickHouseSchema {
   private static final String PARTITION_BY_WEEK = "PARTITION BY intDiv(event_time, 604800000)";
 
   /** The types and codecs that scan fastest. */
-  static final String CREATE_EVENTS =
-      createRawTable(
+  String createEventTable() { return createRawTable(
           "events",
           """
           event_id String CODEC(ZSTD(1)), event_time Int64 CODEC(T64, LZ4),
           publisher String, placement String, cost_micros Int64 CODEC(T64, LZ4)
           """,
-          "LZ4");
+          "LZ4"); }
 
   /** The types and codecs that take the least space. */
-  static final String CREATE_COMPRESSED_EVENTS =
-      createRawTable(
+  String createCompressedEventTable() { return createRawTable(
           "compressed_events",
           """
           event_id String, event_time Int64 CODEC(Delta, ZSTD(1)),
           publisher LowCardinality(String), placement String,
           cost_micros Int64 CODEC(T64, ZSTD(1))
           """,
-          "ZSTD(1)");
+          "ZSTD(1)"); }
 
-  private ClickHouseSchema() {}
+  SqlDialect getDialect() { return schema.hasDeclaredTypes() ? DIALECT.withDeclaredTypes() : DIALECT; }
 
-  static String createRollupTable(Rollup rollup) {
+  String createRollupTable(Rollup rollup) {
     return "CREATE TABLE IF NOT EXISTS %s ENGINE SummingMergeTree %s ORDER BY (advertiser, %s, %s, event_time) EMPTY AS %s"
         .formatted(
             rollup.getTable(),
@@ -54,32 +53,45 @@ final class ClickHouseSchema {
             createRollupQuery(rollup));
   }
 
-  static String createRollupView(Rollup rollup) {
+  String createRollupView(Rollup rollup) {
     return "CREATE MATERIALIZED VIEW IF NOT EXISTS %1$s_view TO %1$s AS %2$s"
         .formatted(rollup.getTable(), createRollupQuery(rollup));
   }
 
-  private static String createRollupQuery(Rollup rollup) {
+  private String createRollupQuery(Rollup rollup) {
     return """
         SELECT advertiser, bucket AS event_time, %1$s,
           sum_impressions, sum_clicks, sum_conversions, sum_cost_micros, sum_revenue_micros
         FROM (SELECT advertiser, event_time - event_time %% %2$d AS bucket, %1$s, %3$s
           FROM events GROUP BY advertiser, bucket, %1$s)
         """
-        .formatted(String.join(", ", rollup.dimensions()), rollup.grainMs(), SqlReport.RAW_SUMS);
+        .formatted(String.join(", ", rollup.dimensions()), rollup.grainMs(), getDialect().rawSums());
   }
 
-  private static String createRawTable(String name, String columns, String defaultCodec) {
+  private String createRawTable(String name, String columns, String defaultCodec) {
     String enumColumns =
         SqlReport.ENUM_COLUMNS.stream()
             .map(column -> "%s Enum8(%s)".formatted(column, SqlReport.listValues(column)))
             .collect(Collectors.joining(", "));
     return """
-        CREATE TABLE IF NOT EXISTS %s (%s, %s, type Enum8('impression', 'click', 'conversion'),
+        CREATE TABLE IF NOT EXISTS %s (%s, %s, type Enum8(%s),
           advertiser UInt64, campaign UInt64, ad_group UInt64, creative UInt64,
-          country FixedString(2), region LowCardinality(String), revenue_micros Int64)
+          country FixedString(2), region LowCardinality(String), revenue_micros Int64%s)
         ENGINE MergeTree %s ORDER BY (%s) SETTINGS default_compression_codec = '%s'
         """
-        .formatted(name, columns, enumColumns, PARTITION_BY_WEEK, SqlReport.SORT_KEY, defaultCodec);
+        .formatted(name, columns, enumColumns,
+schema.listEventTypes().stream().map(type -> SqlReport.quoteText(schema.getTypeName(type))).collect(Collectors.joining(", ")),
+schema.fields().stream().map(field -> formatColumn(field, defaultCodec)).collect(Collectors.joining()),
+PARTITION_BY_WEEK, SqlReport.SORT_KEY, defaultCodec);
+  }
+
+  private static String formatColumn(DeclaredField field, String codec) {
+    String prefix = ", " + field.name() + " ";
+    return switch (field.kind()) {
+      case STRING -> prefix + (field.rawOnly() ? "String CODEC(ZSTD(1))" : "LowCardinality(String)");
+      case INTEGER -> prefix + "UInt64";
+      case MONEY, QUANTITY -> prefix + "Int64 CODEC(T64, %s)".formatted(codec);
+      case EVENT_TYPE, METRIC -> "";
+    };
   }
 }

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.benchmarks.peer;
 
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.benchmarks.load.ClosedLoop;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -25,13 +26,13 @@ public final class ClickHouseSystem extends EmbeddedSystem {
   private static final int DEFAULT_NICE_VALUE = 1;
   private static final int LARGE_SCAN_NICE_VALUE = 7;
 
-  private final Chdb database;
+  private final Chdb database; private final ClickHouseSchema tables;
   private final QueryQueue smallQueries = new QueryQueue(2 * CORE_COUNT);
   private final QueryQueue largeScans = new QueryQueue(LARGE_SCAN_CONCURRENCY);
   private final Map<Long, Double> rowsPerMsByAdvertiser = new ConcurrentHashMap<>();
 
   /** Opens the database in directory, which may be empty. */
-  public ClickHouseSystem(Path directory, Path libraryFile) throws IOException {
+  public ClickHouseSystem(Path directory, Path libraryFile, Schema schema) throws IOException { tables = new ClickHouseSchema(schema);
     Path configFile = directory.resolve("clickhouse.xml");
     try (InputStream config = ClickHouseSystem.class.getResourceAsStream("/clickhouse.xml")) {
       Files.write(configFile, Objects.requireNonNull(config).readAllBytes());
@@ -52,10 +53,10 @@ public final class ClickHouseSystem extends EmbeddedSystem {
                 "--max_threads_min_free_memory_per_thread=0",
                 "--output_format_json_quote_64bit_integers=0"),
             4 * CORE_COUNT);
-    database.executeSql(ClickHouseSchema.CREATE_EVENTS);
-    for (SqlDialect.Rollup rollup : ClickHouseSchema.DIALECT.rollups()) {
-      database.executeSql(ClickHouseSchema.createRollupTable(rollup));
-      database.executeSql(ClickHouseSchema.createRollupView(rollup));
+    database.executeSql(tables.createEventTable());
+    for (SqlDialect.Rollup rollup : tables.getDialect().rollups()) {
+      database.executeSql(tables.createRollupTable(rollup));
+      database.executeSql(tables.createRollupView(rollup));
     }
     readAdvertiserSizes();
   }
@@ -121,7 +122,7 @@ public final class ClickHouseSystem extends EmbeddedSystem {
   public String executeQuery(JsonNode request) throws IOException, InterruptedException {
     SqlReport report = new SqlReport(request);
     boolean isLarge =
-        report.getFullScanRangeMs(ClickHouseSchema.DIALECT)
+        report.getFullScanRangeMs(tables.getDialect())
                 * rowsPerMsByAdvertiser.getOrDefault(request.path("advertiser").asLong(), 0.0)
             > LARGE_SCAN_ROWS;
     String sql =
@@ -130,7 +131,7 @@ public final class ClickHouseSystem extends EmbeddedSystem {
           os_threads_nice_value_query = %d
         """
             .formatted(
-                report.createSql(ClickHouseSchema.DIALECT),
+                report.createSql(tables.getDialect()),
                 QUERY_TIMEOUT_SECONDS,
                 !request.has("source"),
                 isLarge ? CORE_COUNT : Math.ceilDiv(CORE_COUNT, 2),
@@ -141,7 +142,7 @@ public final class ClickHouseSystem extends EmbeddedSystem {
   /** Measures the raw size on a copy of one day with the strongest codecs that were tried. */
   @Override
   public StorageSize getStorageSize() throws IOException {
-    database.executeSql(ClickHouseSchema.CREATE_COMPRESSED_EVENTS);
+    database.executeSql(tables.createCompressedEventTable());
     database.executeSql(
         """
         INSERT INTO compressed_events SELECT * FROM events

@@ -153,7 +153,7 @@ final class SqlReport {
   }
 
   private String createRawGroups(SqlDialect dialect, long startMs, long endMs) {
-    return createAggregation("events", RAW_SUMS, createRange(dialect, startMs, endMs));
+    return createAggregation("events", dialect.rawSums(), createRange(dialect, startMs, endMs));
   }
 
   private static String createRange(SqlDialect dialect, long startMs, long endMs) {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.benchmarks.steady;
 
+import com.caravel.adrollup.benchmarks.load.WideCluster;
 import com.caravel.adrollup.benchmarks.load.ClusterClient;
 import com.caravel.adrollup.benchmarks.load.IngestDriver;
 import com.caravel.adrollup.benchmarks.load.Timing;
@@ -132,7 +133,7 @@ public final class SteadyCommand implements Callable<Integer> {
     try {
       startNodes(cluster);
       if (isWide) {
-        declareWideSchema();
+        WideCluster.declareFields(dataDirectory);
       }
       measureIngest(cluster.readClusterFile());
     } finally {
@@ -150,15 +151,6 @@ public final class SteadyCommand implements Callable<Integer> {
     }
     cluster.startAll();
     cluster.waitUntilReady(TIMEOUT);
-  }
-
-  private void declareWideSchema() throws IOException {
-    Path file =
-        Files.writeString(dataDirectory.resolve("schema.json"), WideSchema.createFile().toString());
-    if (Main.runCommand("schema", "apply", file.toString(), "--data-dir", dataDirectory.toString())
-        != 0) {
-      throw new IOException("Cannot apply " + file);
-    }
   }
 
   private void measureIngest(ClusterFile cluster)

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.benchmarks.peer;
 
+import com.caravel.adrollup.model.schema.Schema;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.event.Event;
@@ -34,7 +35,7 @@ class PeerAnswersTest {
   @EnabledIfSystemProperty(named = "chdb.library", matches = ".+")
   void clickHouseMatchesReference() throws Exception {
     assertMatchesReference(
-        new ClickHouseSystem(directory, Path.of(System.getProperty("chdb.library"))));
+        new ClickHouseSystem(directory, Path.of(System.getProperty("chdb.library")), Schema.BUILT_IN));
   }
 
   private static void assertMatchesReference(MeasuredSystem system) throws Exception {
