@@ -93,6 +93,21 @@ class PostgresComparisonTest {
     assertThat(String.join("\n", differences)).isEmpty();
   }
 
+  @Test
+  void validStatementIsAnsweredOrRefusedAsUnsupported() throws Exception {
+    List<String> differences = new ArrayList<>();
+    try (Connection expected = postgres.connect("preferQueryMode=simple");
+        Connection actual = cluster.connect(cluster.createEuroToken(), "preferQueryMode=simple")) {
+      for (String sql : StatementGenerator.readLines("valid.sql")) {
+        assertThat(fetchAnswer(expected, "'UTC'", sql).header()).as(sql).doesNotStartWith("ERROR 42");
+        if (!fetchAnswer(actual, "'UTC'", sql).header().startsWith("ERROR 0A000")) {
+          compareAnswers(expected, actual, "'UTC'", sql, differences);
+        }
+      }
+    }
+    assertThat(String.join("\n", differences)).isEmpty();
+  }
+
   /** Returns whether the expected answer has rows. */
   private static boolean compareAnswers(
       Connection expectedServer,

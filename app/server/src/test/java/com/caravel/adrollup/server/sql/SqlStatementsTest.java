@@ -90,6 +90,8 @@ class SqlStatementsTest {
       false | SELECT advertiser, country, sum(sum(cost_micros)) OVER (PARTITION BY advertiser) FROM events GROUP BY advertiser, ROLLUP (country)
       false | SELECT sum(cost_micros) FROM events WHERE currency = 'EUR'
       false | SELECT sum(cost_micros) FROM events WHERE advertiser IN (7, 9)
+      false | SELECT sum(cost_micros) FROM events WHERE advertiser < 8
+      true  | SELECT sum(cost_micros) FROM events WHERE advertiser <= 8
       false | SELECT sum(clicks), count(cost_micros) FROM events
       false | SELECT cost_micros FROM events LIMIT 5
       """)

@@ -222,6 +222,8 @@ final class CanonicalQuery {
     } else if (symbol.equals("(") && previous.matches("(", ",", "by") && reader.skipAny(")")) {
       appendName("row");
       appendText("()");
+    } else if (symbol.equals("~") && previous.matches("select", "(", ",", "=", "&", "|")) {
+      throw SqlException.unsupported("the prefix operator ~", "Write -x - 1.");
     } else if (SYMBOLS.contains(symbol) || SYMBOL_SYNONYMS.containsKey(symbol)) {
       trackNesting();
       appendText(SYMBOL_SYNONYMS.getOrDefault(symbol, symbol));
@@ -255,6 +257,8 @@ final class CanonicalQuery {
         && !reader.peekToken(1).matches(")", "partition", "order", "rows", "range", "groups")) {
       throw SqlException.unsupported(
           "a window that extends a named one", "Write OVER name, or the whole window.");
+    } else if (token.matches("current_timestamp", "localtimestamp", "normalize") && reader.peekToken(0).matches("(")) {
+      throw SqlException.unsupported(word + " with arguments");
     } else if (appendSpecialForm(word)) {
       return;
     } else if (isKeyword(word)) {

@@ -29,9 +29,17 @@ public final class CommandParser {
         SqlException.translateFailures(
             () ->
                 Lexer.splitStatements(text).stream()
-                    .map(tokens -> new CommandParser(tokens).parseWhole())
+                    .map(CommandParser::parseStatement)
                     .toList());
     return commands.isEmpty() ? List.of(new Command.Empty()) : commands;
+  }
+
+  private static Command parseStatement(List<Token> tokens) {
+    try {
+      return new CommandParser(tokens).parseWhole();
+    } catch (SqlException e) {
+      throw e.getState() == SqlState.SYNTAX_ERROR ? UnsupportedSyntax.findError(tokens).orElse(e) : e;
+    }
   }
 
   private Command parseWhole() {

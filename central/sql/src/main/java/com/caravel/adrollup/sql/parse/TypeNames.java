@@ -8,7 +8,10 @@ import java.util.List;
 
 /** Reads type names, and literals such as {@code DATE '2027-01-01'}. */
 final class TypeNames {
-  private TypeNames() {}
+  private static final String[] INTERVAL_UNITS = {"year", "month", "day", "hour", "minute", "second"};
+private static final String INTERVAL_HINT = "Put the unit in the string: INTERVAL '90 minutes'.";
+
+private TypeNames() {}
 
   /** Reads the type whose first token, {@code first}, has been read. */
   static CanonicalQuery.TypeName readType(Token first, TokenReader reader) {
@@ -31,6 +34,9 @@ final class TypeNames {
     }
     if (last.matches("timestamp") && reader.skipSequence("with", "time", "zone")) {
       name = "timestamptz";
+    }
+    if (last.matches("interval") && reader.peekToken(0).matches(INTERVAL_UNITS)) {
+      throw SqlException.unsupported("this interval qualifier", INTERVAL_HINT);
     }
     reader.skipSequence("without", "time", "zone");
     name += reader.skipSequence("[", "]") ? "[]" : "";
@@ -58,11 +64,11 @@ final class TypeNames {
     CanonicalQuery.TypeName type = readType(first, reader);
     String text = reader.readToken().text();
     if (type.type() == SqlType.INTERVAL
-        && reader.peekToken(0).matches("year", "month", "day", "hour", "minute", "second")) {
+        && reader.peekToken(0).matches(INTERVAL_UNITS)) {
       text += " " + reader.readName();
       if (!text.matches("\\s*[+-]?\\d+ \\w+") || reader.peekToken(0).matches("to")) {
         throw SqlException.unsupported(
-            "this interval qualifier", "Put the unit in the string: INTERVAL '90 minutes'.");
+            "this interval qualifier", INTERVAL_HINT);
       }
     }
     return new Syntax.Cast(

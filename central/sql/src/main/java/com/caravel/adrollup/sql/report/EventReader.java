@@ -1,5 +1,6 @@
 package com.caravel.adrollup.sql.report;
 
+import java.util.OptionalLong;
 import com.caravel.adrollup.model.query.CurrencyCheck;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -84,6 +85,42 @@ public final class EventReader {
             ? getLimits().rollupFloorMs()
             : getLimits().rawFloorMs();
     return new RawScan(this, scan, frame).open(selectEvents(scan).applyFloor(floorMs), demand);
+  }
+
+  /**
+   * Returns whether the events that {@code scan} selects now may be taken from a read without some
+   * of its conditions. That read would check the currencies of other events, and start at the raw
+   * floor.
+   */
+  public boolean mayWidenScan(Plan.EventScan scan) {
+    if (aggregatedScanIds.contains(scan.getId()) || amountUsage.isCombined(scan) || amountUsage.findGrouping(scan) != null) {
+      return false;
+    }
+    long floorMs = getLimits().rawFloorMs();
+    return floorMs <= TimeThresholds.ALL_TIME.fromMs() || selectWidenedEvents(scan).range().fromMs() >= floorMs;
+  }
+
+  /** Returns the events that {@link #openWidenedScan} reads, unless they are too many to keep. */
+  public OptionalLong countWidenedScan(Plan.EventScan scan) {
+    EventSelection selection = selectWidenedEvents(scan);
+    long count = selection.isEmpty() ? 0 : countEvents(selection);
+    return pendingEventCount + count < getLimits().maxResultRows() ? OptionalLong.of(count) : OptionalLong.empty();
+  }
+
+  /** Works like {@link #openRawScan}, without the restrictions of joins, which hold only once. */
+  public Cursor openWidenedScan(Plan.EventScan scan) {
+    return new RawScan(this, scan, frame).open(selectWidenedEvents(scan), RowDemand.ALL);
+  }
+
+  private EventSelection selectWidenedEvents(Plan.EventScan scan) {
+    return EventSelection.compileConditions(scan, frame, source.listAdvertisers(), Map.of()).applyFloor(getLimits().rawFloorMs());
+  }
+
+  long countEvents(EventSelection selection) {
+    return fetchReport(selection.createReportRequest(List.of(), List.of(Metric.EVENTS.getFieldName())), false)
+        .rows()
+        .getFirst()
+        .getLowBits(Metric.EVENTS);
   }
 
   /**

@@ -96,7 +96,7 @@ final class RawScan {
           keepsEnd
               ? new TimeRange(middleMs, range.toMs())
               : new TimeRange(range.fromMs(), middleMs);
-      long count = countEvents(selection.withRange(candidate));
+      long count = reader.countEvents(selection.withRange(candidate));
       if (count >= eventCount) {
         range = candidate;
         keptCount = count;
@@ -108,15 +108,6 @@ final class RawScan {
       }
     }
     return selection.withRange(range);
-  }
-
-  private long countEvents(EventSelection selection) {
-    return reader
-        .fetchReport(
-            selection.createReportRequest(List.of(), List.of(Metric.EVENTS.getFieldName())), false)
-        .rows()
-        .getFirst()
-        .getLowBits(Metric.EVENTS);
   }
 
   private @Nullable Object readValue(

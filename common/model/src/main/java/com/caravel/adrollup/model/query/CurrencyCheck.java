@@ -97,7 +97,7 @@ public final class CurrencyCheck {
     return addsAdvertisersAmounts(query)
         && listCurrencies(query.filter(), query.currencies()).size() == 1
         && mayEvaluateTo(
-            true, query.filter(), (ids, outcome) -> !outcome || !listed.containsAll(ids.values()));
+            true, query.filter(), (ids, outcome) -> !(outcome && ids instanceof Filter.IdIn list && listed.containsAll(list.values())));
   }
 
   private static List<String> listCurrencies(Filter filter, Map<Long, String> catalog) {
@@ -154,13 +154,13 @@ public final class CurrencyCheck {
 
   /**
    * Returns whether {@code filter} may give {@code outcome} for some event of an advertiser, for
-   * whom {@code advertiserTest} tells whether a list of advertisers may give an outcome.
+   * whom {@code advertiserTest} tells whether a list or range of advertisers may give an outcome.
    */
   private static boolean mayEvaluateTo(
-      boolean outcome, Filter filter, BiPredicate<Filter.IdIn, Boolean> advertiserTest) {
+      boolean outcome, Filter filter, BiPredicate<Filter.IdLeaf, Boolean> advertiserTest) {
     Predicate<Filter> mayGiveOutcome = operand -> mayEvaluateTo(outcome, operand, advertiserTest);
     return switch (filter) {
-      case Filter.IdIn ids when ids.dimension() == Dimension.ADVERTISER ->
+      case Filter.IdLeaf ids when ids.dimension() == Dimension.ADVERTISER ->
           advertiserTest.test(ids, outcome);
       case Filter.Leaf _, Filter.TypeIn _ -> true;
       case Filter.Not(Filter operand) -> mayEvaluateTo(!outcome, operand, advertiserTest);
