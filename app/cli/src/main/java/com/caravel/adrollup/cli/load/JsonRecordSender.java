@@ -31,6 +31,9 @@ final class JsonRecordSender {
   /** A declaration takes longer to reach a topic, because it needs two versions of the topology. */
   private static final long SCHEMA_MAX_AGE_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** The site reads a record with a new field itself, so the schema only saves it CPU time. */
+  private static final long OPTIONAL_SCHEMA_MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final ValueOptions valueOptions;
   private final Supplier<Schema> schemaReader;
 
@@ -41,13 +44,14 @@ final class JsonRecordSender {
 
   private ReadOptions options;
   private long schemaTimeNanos;
+  private @Nullable CompletableFuture<Schema> pendingSchema;
 
   /** Creates a sender that starts with schema, and calls schemaReader for a newer one. */
   JsonRecordSender(ValueOptions valueOptions, Schema schema, Supplier<Schema> schemaReader) {
     this.valueOptions = valueOptions;
     this.schemaReader = schemaReader;
     options = valueOptions.createReadOptions(schema);
-    schemaTimeNanos = System.nanoTime() - SCHEMA_MAX_AGE_NANOS;
+    schemaTimeNanos = System.nanoTime() - OPTIONAL_SCHEMA_MAX_AGE_NANOS;
     isStandardReading =
         options.equals(
             ReadOptions.fromParameters(
@@ -76,10 +80,27 @@ final class JsonRecordSender {
       return producer.send(event);
     }
     if (isStandardReading) {
+      if (record.hasUnknownName()) {
+        refreshSchemaInBackground();
+      }
       return producer.sendJson(json);
     }
     rejectedCount.increment();
     return CompletableFuture.completedFuture(record.getRejection());
+  }
+
+  /** Uses a schema that has arrived, or else asks for one. A failure changes nothing. */
+  private void refreshSchemaInBackground() {
+    if (pendingSchema != null && pendingSchema.isDone()) {
+      if (!pendingSchema.isCompletedExceptionally()) {
+        options = valueOptions.createReadOptions(pendingSchema.join());
+      }
+      pendingSchema = null;
+    } else if (pendingSchema == null
+        && System.nanoTime() - schemaTimeNanos >= OPTIONAL_SCHEMA_MAX_AGE_NANOS) {
+      schemaTimeNanos = System.nanoTime();
+      pendingSchema = CompletableFuture.supplyAsync(schemaReader, Thread::startVirtualThread);
+    }
   }
 
   Set<String> getIgnoredFields() {

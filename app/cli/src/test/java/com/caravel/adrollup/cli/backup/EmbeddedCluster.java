@@ -60,7 +60,7 @@ public final class EmbeddedCluster implements AutoCloseable {
   }
 
   /** Publishes the first step of a split of shard 0, and returns once the new nodes are ready. */
-  void startSplit() throws Exception {
+  public void startSplit() throws Exception {
     int generation = directory.readTopology().getNextGeneration();
     List<NodeSpec> newNodes =
         IntStream.rangeClosed(4, 9)
@@ -96,7 +96,7 @@ public final class EmbeddedCluster implements AutoCloseable {
         root.resolve("data", node.name()), root.resolve("audit", node.name()), Map.of());
   }
 
-  void expectHalt(NodeSpec node) {
+  public void expectHalt(NodeSpec node) {
     haltingNodes.add(node);
   }
 

@@ -102,14 +102,19 @@ final class SchemaCluster implements AutoCloseable {
   }
 
   ObjectNode createRequest(ApiClient client, String fields) throws Exception {
-    return ((ObjectNode) parseJson("{" + RANGE + ", 'advertiser': 1, " + fields + "}"))
-        .set("min_watermark", client.getJson("/v1/watermark").get("min_watermark"));
+    ObjectNode request = (ObjectNode) parseJson("{" + RANGE + ", 'advertiser': 1}");
+    request.setAll((ObjectNode) parseJson("{" + fields + "}"));
+    return request.set("min_watermark", client.getJson("/v1/watermark").get("min_watermark"));
   }
 
   /** Returns the rows of a report, after checking that raw rows give the same. */
   String fetchRows(String fields) throws Exception {
     JsonNode rows = postRequest("/v1/query", fields).get("rows");
     assertThat(postRequest("/v1/query", fields + ", 'source': 'raw'").get("rows")).isEqualTo(rows);
+    return formatRows(rows);
+  }
+
+  static String formatRows(JsonNode rows) {
     return rows.valueStream()
         .map(row -> row.valueStream().map(JsonNode::asText).collect(Collectors.joining(",")))
         .collect(Collectors.joining(" "));
@@ -117,7 +122,7 @@ final class SchemaCluster implements AutoCloseable {
 
   ApiClient createCentralClient() throws IOException {
     return new ApiClient(
-        createConfig("central-1", Scope.ADMIN), Duration.ofMinutes(1), Duration.ofSeconds(30));
+        createConfig("central", Scope.ADMIN), Duration.ofMinutes(1), Duration.ofSeconds(30));
   }
 
   ConnectionConfig createConfig(String nodeName, Scope scope) throws IOException {

@@ -99,7 +99,9 @@ class PostgresComparisonTest {
     try (Connection expected = postgres.connect("preferQueryMode=simple");
         Connection actual = cluster.connect(cluster.createEuroToken(), "preferQueryMode=simple")) {
       for (String sql : StatementGenerator.readLines("valid.sql")) {
-        assertThat(fetchAnswer(expected, "'UTC'", sql).header()).as(sql).doesNotStartWith("ERROR 42");
+        assertThat(fetchAnswer(expected, "'UTC'", sql).header())
+            .as(sql)
+            .doesNotStartWith("ERROR 42");
         if (!fetchAnswer(actual, "'UTC'", sql).header().startsWith("ERROR 0A000")) {
           compareAnswers(expected, actual, "'UTC'", sql, differences);
         }

@@ -54,7 +54,9 @@ final class CorrelatedScan {
               ? scan.isReadBy(call.getArgument(0)) ? call.arguments() : call.arguments().reversed()
               : List.of();
       // Another expression could fail for an event that no row selects.
-      if (!operands.isEmpty() && scan.findColumn(operands.getFirst()) != null && !scan.isReadBy(operands.getLast())) {
+      if (!operands.isEmpty()
+          && scan.findColumn(operands.getFirst()) != null
+          && !scan.isReadBy(operands.getLast())) {
         innerKeys.add(operands.getFirst());
         outerKeys.add(operands.getLast());
       } else {
@@ -75,14 +77,18 @@ final class CorrelatedScan {
       return reader.openRawScan(scan, demand);
     }
     rowsByKey = rowsByKey == null ? readRows() : rowsByKey;
-    List<Object[]> rows = rowsByKey.getOrDefault(Evaluator.toHashKey(evaluator.evaluateAll(outerKeys)), List.of());
+    List<Object[]> rows =
+        rowsByKey.getOrDefault(Evaluator.toHashKey(evaluator.evaluateAll(outerKeys)), List.of());
     return Cursor.of(rows.iterator(), row -> evaluator.restoreRow(row, columnIds))
         .filter(() -> evaluator.meetsAll(otherConditions));
   }
 
   private long computeMaxRequestCount() {
     try {
-      return reader.countWidenedScan(uncorrelated).stream().map(count -> count / EVENTS_PER_REQUEST).findAny().orElse(Long.MAX_VALUE);
+      return reader.countWidenedScan(uncorrelated).stream()
+          .map(count -> count / EVENTS_PER_REQUEST)
+          .findAny()
+          .orElse(Long.MAX_VALUE);
     } catch (SqlException _) {
       // The wider range may be partial or expired. Any other failure recurs in the next request.
       return Long.MAX_VALUE;

@@ -37,7 +37,8 @@ final class PlanExecutor {
   private final Evaluator evaluator;
   private final EventReader reader;
   private final Map<Integer, Supplier<Cursor>> replacementsByScan = new HashMap<>();
-  private final Map<Integer, CorrelatedScan> rawScans = new HashMap<>();private int scanCount;
+  private final Map<Integer, CorrelatedScan> rawScans = new HashMap<>();
+  private int scanCount;
   private boolean repeatsOperators;
 
   PlanExecutor(BoundQuery query, List<?> parameters, ExecutionContext context, EventSource source) {
@@ -79,7 +80,13 @@ final class PlanExecutor {
     return switch (plan) {
       case Plan.EventScan scan ->
           replacementsByScan
-              .getOrDefault(scan.getId(), () -> rawScans.computeIfAbsent(scan.getId(), _ -> new CorrelatedScan(scan, reader, evaluator)).open(demand))
+              .getOrDefault(
+                  scan.getId(),
+                  () ->
+                      rawScans
+                          .computeIfAbsent(
+                              scan.getId(), _ -> new CorrelatedScan(scan, reader, evaluator))
+                          .open(demand))
               .get();
       case Plan.TableScan scan -> openTable(scan);
       case Plan.RowList list ->

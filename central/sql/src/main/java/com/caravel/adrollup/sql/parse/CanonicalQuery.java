@@ -257,7 +257,8 @@ final class CanonicalQuery {
         && !reader.peekToken(1).matches(")", "partition", "order", "rows", "range", "groups")) {
       throw SqlException.unsupported(
           "a window that extends a named one", "Write OVER name, or the whole window.");
-    } else if (token.matches("current_timestamp", "localtimestamp", "normalize") && reader.peekToken(0).matches("(")) {
+    } else if (token.matches("current_timestamp", "localtimestamp", "normalize")
+        && reader.peekToken(0).matches("(")) {
       throw SqlException.unsupported(word + " with arguments");
     } else if (appendSpecialForm(word)) {
       return;

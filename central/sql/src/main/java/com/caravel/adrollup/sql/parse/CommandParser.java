@@ -27,10 +27,7 @@ public final class CommandParser {
     }
     List<Command> commands =
         SqlException.translateFailures(
-            () ->
-                Lexer.splitStatements(text).stream()
-                    .map(CommandParser::parseStatement)
-                    .toList());
+            () -> Lexer.splitStatements(text).stream().map(CommandParser::parseStatement).toList());
     return commands.isEmpty() ? List.of(new Command.Empty()) : commands;
   }
 
@@ -38,7 +35,9 @@ public final class CommandParser {
     try {
       return new CommandParser(tokens).parseWhole();
     } catch (SqlException e) {
-      throw e.getState() == SqlState.SYNTAX_ERROR ? UnsupportedSyntax.findError(tokens).orElse(e) : e;
+      throw e.getState() == SqlState.SYNTAX_ERROR
+          ? UnsupportedSyntax.findError(tokens).orElse(e)
+          : e;
     }
   }
 

@@ -8,10 +8,12 @@ import java.util.List;
 
 /** Reads type names, and literals such as {@code DATE '2027-01-01'}. */
 final class TypeNames {
-  private static final String[] INTERVAL_UNITS = {"year", "month", "day", "hour", "minute", "second"};
-private static final String INTERVAL_HINT = "Put the unit in the string: INTERVAL '90 minutes'.";
+  private static final String[] INTERVAL_UNITS = {
+    "year", "month", "day", "hour", "minute", "second"
+  };
+  private static final String INTERVAL_HINT = "Put the unit in the string: INTERVAL '90 minutes'.";
 
-private TypeNames() {}
+  private TypeNames() {}
 
   /** Reads the type whose first token, {@code first}, has been read. */
   static CanonicalQuery.TypeName readType(Token first, TokenReader reader) {
@@ -63,12 +65,10 @@ private TypeNames() {}
   static Syntax readTypedLiteral(Token first, TokenReader reader) {
     CanonicalQuery.TypeName type = readType(first, reader);
     String text = reader.readToken().text();
-    if (type.type() == SqlType.INTERVAL
-        && reader.peekToken(0).matches(INTERVAL_UNITS)) {
+    if (type.type() == SqlType.INTERVAL && reader.peekToken(0).matches(INTERVAL_UNITS)) {
       text += " " + reader.readName();
       if (!text.matches("\\s*[+-]?\\d+ \\w+") || reader.peekToken(0).matches("to")) {
-        throw SqlException.unsupported(
-            "this interval qualifier", INTERVAL_HINT);
+        throw SqlException.unsupported("this interval qualifier", INTERVAL_HINT);
       }
     }
     return new Syntax.Cast(

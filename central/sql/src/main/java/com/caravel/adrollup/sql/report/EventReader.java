@@ -1,6 +1,5 @@
 package com.caravel.adrollup.sql.report;
 
-import java.util.OptionalLong;
 import com.caravel.adrollup.model.query.CurrencyCheck;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -23,6 +22,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -93,18 +93,23 @@ public final class EventReader {
    * floor.
    */
   public boolean mayWidenScan(Plan.EventScan scan) {
-    if (aggregatedScanIds.contains(scan.getId()) || amountUsage.isCombined(scan) || amountUsage.findGrouping(scan) != null) {
+    if (aggregatedScanIds.contains(scan.getId())
+        || amountUsage.isCombined(scan)
+        || amountUsage.findGrouping(scan) != null) {
       return false;
     }
     long floorMs = getLimits().rawFloorMs();
-    return floorMs <= TimeThresholds.ALL_TIME.fromMs() || selectWidenedEvents(scan).range().fromMs() >= floorMs;
+    return floorMs <= TimeThresholds.ALL_TIME.fromMs()
+        || selectWidenedEvents(scan).range().fromMs() >= floorMs;
   }
 
   /** Returns the events that {@link #openWidenedScan} reads, unless they are too many to keep. */
   public OptionalLong countWidenedScan(Plan.EventScan scan) {
     EventSelection selection = selectWidenedEvents(scan);
     long count = selection.isEmpty() ? 0 : countEvents(selection);
-    return pendingEventCount + count < getLimits().maxResultRows() ? OptionalLong.of(count) : OptionalLong.empty();
+    return pendingEventCount + count < getLimits().maxResultRows()
+        ? OptionalLong.of(count)
+        : OptionalLong.empty();
   }
 
   /** Works like {@link #openRawScan}, without the restrictions of joins, which hold only once. */
@@ -113,11 +118,13 @@ public final class EventReader {
   }
 
   private EventSelection selectWidenedEvents(Plan.EventScan scan) {
-    return EventSelection.compileConditions(scan, frame, source.listAdvertisers(), Map.of()).applyFloor(getLimits().rawFloorMs());
+    return EventSelection.compileConditions(scan, frame, source.listAdvertisers(), Map.of())
+        .applyFloor(getLimits().rawFloorMs());
   }
 
   long countEvents(EventSelection selection) {
-    return fetchReport(selection.createReportRequest(List.of(), List.of(Metric.EVENTS.getFieldName())), false)
+    return fetchReport(
+            selection.createReportRequest(List.of(), List.of(Metric.EVENTS.getFieldName())), false)
         .rows()
         .getFirst()
         .getLowBits(Metric.EVENTS);

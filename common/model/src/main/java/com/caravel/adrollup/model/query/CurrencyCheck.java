@@ -97,7 +97,10 @@ public final class CurrencyCheck {
     return addsAdvertisersAmounts(query)
         && listCurrencies(query.filter(), query.currencies()).size() == 1
         && mayEvaluateTo(
-            true, query.filter(), (ids, outcome) -> !(outcome && ids instanceof Filter.IdIn list && listed.containsAll(list.values())));
+            true,
+            query.filter(),
+            (ids, outcome) ->
+                !(outcome && ids instanceof Filter.IdIn list && listed.containsAll(list.values())));
   }
 
   private static List<String> listCurrencies(Filter filter, Map<Long, String> catalog) {

@@ -1,13 +1,13 @@
 package com.caravel.adrollup.benchmarks.compare;
 
 import com.caravel.adrollup.benchmarks.load.WideCluster;
-import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.benchmarks.load.WorkloadOptions;
 import com.caravel.adrollup.benchmarks.peer.AdrollupSystem;
 import com.caravel.adrollup.benchmarks.peer.ClickHouseSystem;
 import com.caravel.adrollup.benchmarks.peer.DuckDbSystem;
 import com.caravel.adrollup.benchmarks.peer.MeasuredSystem;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.transport.system.JvmCommands;
 import com.caravel.adrollup.workload.EventGenerator;
 import com.caravel.adrollup.workload.GeneratedQuery;
@@ -109,7 +109,10 @@ public final class CompareCommand implements Callable<Integer> {
       description = "A setting of the adrollup cluster.")
   private Map<String, String> settings = new TreeMap<>();
 
-  @Option(names = "--wide-schema", description = "Uses the wide data set, with 40 dimensions, 10 types and 8 amounts. Not for DuckDB.")
+  @Option(
+      names = "--wide-schema",
+      description =
+          "Uses the wide data set, with 40 dimensions, 10 types and 8 amounts. Not for DuckDB.")
   private boolean isWide;
 
   @Option(names = "--child", hidden = true)
@@ -154,12 +157,16 @@ public final class CompareCommand implements Callable<Integer> {
     return plan;
   }
 
-  private String describeWorkload() { return workload + (isWide ? ", wide data set" : ""); }
+  private String describeWorkload() {
+    return workload + (isWide ? ", wide data set" : "");
+  }
 
-private void measureSystem(SystemName name, EventGenerator history)
+  private void measureSystem(SystemName name, EventGenerator history)
       throws IOException, InterruptedException, TimeoutException {
     try (MeasuredSystem system = startSystem(name, history.getCatalog().getSchema())) {
-      if (isWide && name == SystemName.ADROLLUP) { WideCluster.declareFields(getDataDirectory(name)); }
+      if (isWide && name == SystemName.ADROLLUP) {
+        WideCluster.declareFields(getDataDirectory(name));
+      }
       Measurement result =
           readMeasurement(name).orElse(Measurement.createEmpty(system.getVersion()));
       boolean isCached = false;
@@ -221,7 +228,8 @@ private void measureSystem(SystemName name, EventGenerator history)
     }
   }
 
-  private MeasuredSystem startSystem(SystemName system, Schema schema) throws IOException, InterruptedException {
+  private MeasuredSystem startSystem(SystemName system, Schema schema)
+      throws IOException, InterruptedException {
     Path directory = getDataDirectory(system);
     return switch (system) {
       case ADROLLUP -> new AdrollupSystem(directory, settings);

@@ -1,8 +1,5 @@
 package com.caravel.adrollup.benchmarks.compare;
 
-import java.util.SplittableRandom;
-import com.caravel.adrollup.workload.WideQueries;
-import com.caravel.adrollup.workload.QueryClass;
 import com.caravel.adrollup.benchmarks.load.ClosedLoop;
 import com.caravel.adrollup.benchmarks.load.QueryDriver;
 import com.caravel.adrollup.benchmarks.load.QuerySelection;
@@ -11,12 +8,15 @@ import com.caravel.adrollup.benchmarks.peer.MeasuredSystem;
 import com.caravel.adrollup.workload.DeliveryPlan;
 import com.caravel.adrollup.workload.EventGenerator;
 import com.caravel.adrollup.workload.GeneratedQuery;
+import com.caravel.adrollup.workload.QueryClass;
+import com.caravel.adrollup.workload.WideQueries;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeoutException;
@@ -68,24 +68,34 @@ record HistoryPhases(MeasuredSystem system, EventGenerator history, Measurement 
     QueryDriver.describeSlowest(samples).forEach(System.err::println);
     result.addLatencies("first-time", samples);
     result.addLatencies("repeated", executeQueries("repeated", timedQueries));
-    List<GeneratedQuery> dashboards = timedQueries.stream().filter(query -> query.queryClass() == QueryClass.DASHBOARD).toList();
+    List<GeneratedQuery> dashboards =
+        timedQueries.stream().filter(query -> query.queryClass() == QueryClass.DASHBOARD).toList();
     measureDashboards("dashboards", dashboards);
     if (!history.getCatalog().getSchema().isEmpty()) {
       SplittableRandom random = new SplittableRandom(1);
       measureDashboards(
           "declared dashboards",
           dashboards.stream()
-              .flatMap(query -> WideQueries.replaceBreakdown(query.request(), random).map(request -> new GeneratedQuery(query.queryClass(), query.isLargeAdvertiser(), request)).stream())
+              .flatMap(
+                  query ->
+                      WideQueries.replaceBreakdown(query.request(), random)
+                          .map(
+                              request ->
+                                  new GeneratedQuery(
+                                      query.queryClass(), query.isLargeAdvertiser(), request))
+                          .stream())
               .toList());
     }
   }
 
   /** Times the second of two executions. */
-  private void measureDashboards(String label, List<GeneratedQuery> queries) throws IOException, InterruptedException {
+  private void measureDashboards(String label, List<GeneratedQuery> queries)
+      throws IOException, InterruptedException {
     executeQueries(label, queries);
     double startSeconds = system.getCpuSeconds();
     List<QueryDriver.Sample> samples = executeQueries(label, queries);
-    result.addFigure(label + " CPU ms", (system.getCpuSeconds() - startSeconds) * 1e3 / queries.size());
+    result.addFigure(
+        label + " CPU ms", (system.getCpuSeconds() - startSeconds) * 1e3 / queries.size());
     result.addLatencies(label, samples);
   }
 
@@ -125,7 +135,8 @@ record HistoryPhases(MeasuredSystem system, EventGenerator history, Measurement 
       result.addFigure("scan " + shape.getLabel(), rowCount / 1e6 * scanRate);
       logarithmSum += Math.log(rowCount / 1e6 * scanRate);
     }
-    result.addFigure("scan geometric mean", Math.exp(logarithmSum / ScanShape.listShapes(history).size()));
+    result.addFigure(
+        "scan geometric mean", Math.exp(logarithmSum / ScanShape.listShapes(history).size()));
   }
 
   /**

@@ -1,12 +1,12 @@
 package com.caravel.adrollup.benchmarks.compare;
 
-import java.util.List;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.workload.EventGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 
 /** Raw scans of all of the large advertiser's history, each returning the top 100 by cost. */
@@ -41,7 +41,12 @@ public enum ScanShape {
 
   /** Returns the shapes that the events of history have the fields for. */
   static List<ScanShape> listShapes(EventGenerator history) {
-    return Arrays.stream(values()).filter(shape -> !shape.name().startsWith("DECLARED_") || !history.getCatalog().getSchema().isEmpty()).toList();
+    return Arrays.stream(values())
+        .filter(
+            shape ->
+                !shape.name().startsWith("DECLARED_")
+                    || !history.getCatalog().getSchema().isEmpty())
+        .toList();
   }
 
   String getLabel() {

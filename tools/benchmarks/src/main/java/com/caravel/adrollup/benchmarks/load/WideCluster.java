@@ -12,8 +12,17 @@ public final class WideCluster {
 
   /** Applies the schema to the running local cluster in directory. */
   public static void declareFields(Path directory) throws IOException {
-    Path file = Files.writeString(directory.resolve("schema.json"), WideSchema.createFile().toString());
-    if (Main.runCommand("schema", "apply", file.toString(), "--data-dir", directory.toString(), "--timeout", "5m") != 0) {
+    Path file =
+        Files.writeString(directory.resolve("schema.json"), WideSchema.createFile().toString());
+    if (Main.runCommand(
+            "schema",
+            "apply",
+            file.toString(),
+            "--data-dir",
+            directory.toString(),
+            "--timeout",
+            "5m")
+        != 0) {
       throw new IOException("Cannot apply " + file);
     }
   }

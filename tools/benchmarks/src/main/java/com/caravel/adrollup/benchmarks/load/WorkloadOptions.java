@@ -54,7 +54,11 @@ public final class WorkloadOptions {
 
   public EventGenerator createHistory(long endMs, boolean isWide) {
     Catalog catalog = new Catalog(seed);
-    return new EventGenerator(isWide ? catalog.withWideSchema() : catalog, historyEventCount, endMs - HISTORY_DURATION.toMillis(), endMs);
+    return new EventGenerator(
+        isWide ? catalog.withWideSchema() : catalog,
+        historyEventCount,
+        endMs - HISTORY_DURATION.toMillis(),
+        endMs);
   }
 
   /** Returns the events in one request to adrollup. */

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.benchmarks.peer;
 
-import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.benchmarks.load.ClosedLoop;
+import com.caravel.adrollup.model.schema.Schema;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,13 +26,15 @@ public final class ClickHouseSystem extends EmbeddedSystem {
   private static final int DEFAULT_NICE_VALUE = 1;
   private static final int LARGE_SCAN_NICE_VALUE = 7;
 
-  private final Chdb database; private final ClickHouseSchema tables;
+  private final Chdb database;
+  private final ClickHouseSchema tables;
   private final QueryQueue smallQueries = new QueryQueue(2 * CORE_COUNT);
   private final QueryQueue largeScans = new QueryQueue(LARGE_SCAN_CONCURRENCY);
   private final Map<Long, Double> rowsPerMsByAdvertiser = new ConcurrentHashMap<>();
 
   /** Opens the database in directory, which may be empty. */
-  public ClickHouseSystem(Path directory, Path libraryFile, Schema schema) throws IOException { tables = new ClickHouseSchema(schema);
+  public ClickHouseSystem(Path directory, Path libraryFile, Schema schema) throws IOException {
+    tables = new ClickHouseSchema(schema);
     Path configFile = directory.resolve("clickhouse.xml");
     try (InputStream config = ClickHouseSystem.class.getResourceAsStream("/clickhouse.xml")) {
       Files.write(configFile, Objects.requireNonNull(config).readAllBytes());

@@ -17,7 +17,10 @@ record SqlDialect(List<Rollup> rollups, boolean hasIndexHint, String rawSums) {
   /** Returns this dialect for events that have more than the three built-in types. */
   SqlDialect withDeclaredTypes() {
     return new SqlDialect(
-        rollups, hasIndexHint, "coalesce(sum(type = 'impression'), 0)" + rawSums.substring(rawSums.indexOf(" AS sum_impressions")));
+        rollups,
+        hasIndexHint,
+        "coalesce(sum(type = 'impression'), 0)"
+            + rawSums.substring(rawSums.indexOf(" AS sum_impressions")));
   }
 
   /** A table of sums by advertiser, dimensions and UTC buckets of grainMs. */

@@ -1,10 +1,9 @@
 package com.caravel.adrollup.benchmarks.steady;
 
-import com.caravel.adrollup.benchmarks.load.WideCluster;
 import com.caravel.adrollup.benchmarks.load.ClusterClient;
 import com.caravel.adrollup.benchmarks.load.IngestDriver;
 import com.caravel.adrollup.benchmarks.load.Timing;
-import com.caravel.adrollup.cli.Main;
+import com.caravel.adrollup.benchmarks.load.WideCluster;
 import com.caravel.adrollup.cli.billing.ReconcileCommand;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.cli.local.LocalCluster;
@@ -15,7 +14,6 @@ import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.reconcile.RunStatus;
 import com.caravel.adrollup.workload.Catalog;
-import com.caravel.adrollup.workload.WideSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package com.caravel.adrollup.benchmarks.peer;
 
-import com.caravel.adrollup.model.schema.Schema;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.workload.DeliveryPlan;
 import com.caravel.adrollup.workload.EventGenerator;
 import com.caravel.adrollup.workload.QueryClass;
@@ -35,7 +35,8 @@ class PeerAnswersTest {
   @EnabledIfSystemProperty(named = "chdb.library", matches = ".+")
   void clickHouseMatchesReference() throws Exception {
     assertMatchesReference(
-        new ClickHouseSystem(directory, Path.of(System.getProperty("chdb.library")), Schema.BUILT_IN));
+        new ClickHouseSystem(
+            directory, Path.of(System.getProperty("chdb.library")), Schema.BUILT_IN));
   }
 
   private static void assertMatchesReference(MeasuredSystem system) throws Exception {

@@ -3,6 +3,7 @@ package com.caravel.adrollup.testing.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.client.report.ReportField;
 import com.caravel.adrollup.testing.CommandRunner;
 import com.caravel.adrollup.transport.system.Poller;
 import java.io.IOException;
@@ -133,8 +134,54 @@ class KafkaSourceIT {
               + countValid(RECORD_COUNT, RECORD_COUNT + 300).getSum());
       assertDividesOversizedDeadLetter(broker, admin);
       assertReportsRecreationWhileNoSourceRuns(broker, admin);
+      assertCountsFieldsThatAreDeclaredWhileItRuns(broker, admin, cluster);
       assertNeedsOffsetsWithoutAccessToTopicIds(broker, admin);
     }
+  }
+
+  /** The first records precede the source's copy of the schema, and the repeated ones follow it. */
+  private void assertCountsFieldsThatAreDeclaredWhileItRuns(
+      KafkaBroker broker, Admin admin, IngestCluster cluster) throws Exception {
+    Path schemaFile =
+        Files.writeString(
+            directory.resolve("schema.json"),
+            """
+            {"dimensions": {"deal_id": {"type": "string"}}, "event_types": {"viewable": {"metric": "viewables"}},
+             "amounts": {"fee_micros": {"money": true}}}""");
+    cluster.getCommands().runSuccessfully("schema", "apply", schemaFile.toString());
+    recreateTopic(admin);
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", broker.getAddress()),
+            new StringSerializer(),
+            new StringSerializer())) {
+      for (int round = 1; round <= 3; round++) {
+        for (int index = 0; index < 10; index++) {
+          String value =
+              """
+              {"event_id": "v%d", "event_time": %d, "type": "viewable", "advertiser": 7, "deal_id": "d%d", "fee_micros": 3}"""
+                  .formatted(index, eventTimeMs, index % 2);
+          var _ =
+              producer.send(new ProducerRecord<>("events", index % PARTITION_COUNT, null, value));
+        }
+        long offsetCount = 10L * round;
+        waitUntil(() -> sumCommittedOffsets(admin) == offsetCount);
+      }
+    }
+    ReportField.Key deal = new ReportField.DeclaredDimension("deal_id");
+    ReportField.Figure viewables = new ReportField.DeclaredMetric("viewables");
+    ReportField.Figure fee = new ReportField.DeclaredMetric("fee_micros");
+    assertThat(
+            cluster
+                .runQuery(
+                    IngestCluster.createRequest()
+                        .setGroupBy(deal)
+                        .addMetric(viewables)
+                        .addMetric(fee))
+                .rows())
+        .extracting(
+            row -> row.getString(deal) + " " + row.getLong(viewables) + " " + row.getLong(fee))
+        .containsExactly(" 0 0", "d0 5 15", "d1 5 15");
   }
 
   private void assertReportsRecreationWhileNoSourceRuns(KafkaBroker broker, Admin admin)
