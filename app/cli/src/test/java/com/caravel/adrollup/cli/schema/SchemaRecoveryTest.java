@@ -54,12 +54,10 @@ class SchemaRecoveryTest {
         Files.move(root.resolve("data", node.name()), root.resolve("lost-" + node.name()));
       }
       cluster.runCommand(0, "backup take-over --yes");
-      for (NodeSpec node : cluster.listNodes("central")) {
-        NodeRestore.restoreNode(
-            NodeConfig.read(cluster.nodes.directory.getNodeConfigFile(node.name())),
-            BackupRepository.open(storage.toString()),
-            null);
-      }
+      NodeRestore.restoreNode(
+          NodeConfig.read(cluster.nodes.directory.getNodeConfigFile("central-1")),
+          BackupRepository.open(storage.toString()),
+          null);
       cluster.nodes.startNodes(cluster.listNodes("central"));
       assertThat(cluster.sendEvents("west-2", EVENTS)).isEqualTo("ok");
 
