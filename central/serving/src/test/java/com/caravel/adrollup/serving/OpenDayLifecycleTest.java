@@ -149,6 +149,25 @@ class OpenDayLifecycleTest {
   }
 
   @Test
+  void cutoffsAdvanceWhileAHolderIsDown() {
+    runPeriods(2);
+    settleTables();
+    String holder =
+        cluster.listHoldersByFile().values().stream()
+            .filter(holders -> holders.size() == 2)
+            .flatMap(List::stream)
+            .filter(name -> !name.equals(COORDINATOR))
+            .findFirst()
+            .orElseThrow();
+
+    cluster.killNode(holder);
+    runPeriods(1);
+    runIdlePeriods(4);
+
+    assertThat(countShardRows(LARGE) + countShardRows(SMALL)).isZero();
+  }
+
+  @Test
   void cutoffsStayBehindTheWatermark() {
     long watermarkMs = cluster.simulation.getTimeMs();
     cluster.foldEvents(createEvents(PERIOD_EVENT_COUNT), _ -> true, watermarkMs);

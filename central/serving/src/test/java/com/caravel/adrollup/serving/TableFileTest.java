@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -114,6 +115,24 @@ class TableFileTest {
           joined, all.stream().filter(event -> event.advertiser() == 1).toList());
       new TableVerifier(joined, fingerprints).checkTable();
       assertThat(joined.listSections(1L).getFirst().nonNegative()).isFalse();
+    }
+  }
+
+  @Test
+  void aBuildStaysWithinTheNodesNativeMemoryAndReturnsIt() throws IOException {
+    for (long maxBytes : List.of(0L, 1L << 30)) {
+      AtomicLong freeBytes = new AtomicLong(maxBytes);
+      try (TableFileBuilder builder =
+          new TableFileBuilder(
+              tables.disk, "table" + maxBytes, SPEC, BuildLimits.DEFAULT, _ -> {}, freeBytes)) {
+        builder.addRows(InputRows.fromEvents(events, SPEC.dimensions()));
+        builder.finishTable(new byte[0]);
+        assertThat(freeBytes.get()).isBetween(0L, Math.max(0, maxBytes - 1));
+      }
+      assertThat(freeBytes).hasValue(maxBytes);
+      try (TableFile table = TableFile.open(tables.disk, "table" + maxBytes)) {
+        TestTables.verifyTable(table, events);
+      }
     }
   }
 

@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,6 +71,20 @@ public final class TableFileBuilder implements Closeable {
    */
   public TableFileBuilder(
       Disk disk, String path, TableSpec spec, BuildLimits limits, Executor helpers) {
+    this(disk, path, spec, limits, helpers, new AtomicLong(Long.MAX_VALUE));
+  }
+
+  /**
+   * Creates a builder that takes its native memory from {@code freeNodeBytes}, which it shares with
+   * others.
+   */
+  public TableFileBuilder(
+      Disk disk,
+      String path,
+      TableSpec spec,
+      BuildLimits limits,
+      Executor helpers,
+      AtomicLong freeNodeBytes) {
     this.helpers = helpers;
     this.disk = disk;
     this.path = path;
@@ -77,7 +92,7 @@ public final class TableFileBuilder implements Closeable {
     this.limits = limits;
     axes = Axis.listAxes(spec.dimensions());
     axes.forEach(_ -> interners.add(new TupleInterner()));
-    scratch = new ScratchSpace(disk, path + ".tmp", limits.maxRowBytes());
+    scratch = new ScratchSpace(disk, path + ".tmp", limits.maxRowBytes(), freeNodeBytes);
     stagedRows = new PackedRows(new BlockStore(scratch), 0, FIRST_AXIS_COLUMN + axes.size());
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Admits a node's builds, verifications and copies, by their number and their heap, and runs their
@@ -37,7 +38,11 @@ final class BuildSlots {
   private static final int MAX_BUILD_DIVISOR = 2;
   private static final int MAX_SUMMARY_DIVISOR = 6;
 
+  /** The rows of all builds take this many times their heap in native memory, and then files. */
+  private static final int NATIVE_BYTES_FACTOR = 5;
+
   private final long maxBytes = MemoryBudget.TABLE_BUILDS.getBytes();
+  private final AtomicLong freeNativeBytes = new AtomicLong(NATIVE_BYTES_FACTOR * maxBytes);
   private final EventLoop loop;
   private final int laneThreadCount;
   private final Lane newestLane = new Lane(WorkerPool.TABLE_BUILD);
@@ -146,6 +151,10 @@ final class BuildSlots {
       waitingTasks.add(turn);
       startNextTask();
       return result;
+    }
+
+    AtomicLong getFreeNativeBytes() {
+      return freeNativeBytes;
     }
 
     Executor getHelpers() {

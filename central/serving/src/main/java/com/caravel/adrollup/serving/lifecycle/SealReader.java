@@ -111,7 +111,12 @@ final class SealReader {
       TableId id, String path, long heapBytes, List<StoredTable> candidates) {
     TableFileBuilder builder =
         new TableFileBuilder(
-            environment.disk(), path, spec, createLimits(heapBytes), lane.getHelpers());
+            environment.disk(),
+            path,
+            spec,
+            createLimits(heapBytes),
+            lane.getHelpers(),
+            lane.getFreeNativeBytes());
     PageSink sink =
         payload ->
             lane.runTask(

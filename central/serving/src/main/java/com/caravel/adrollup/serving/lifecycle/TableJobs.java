@@ -96,12 +96,23 @@ final class TableJobs {
         () -> writeTable(assignment, path -> buildTable(assignment, layout, path, heapBytes)));
   }
 
-  /** The holders take turns, so that a large slot's builds spread. */
+  /**
+   * The holders take turns, so that a large slot's builds spread. An open day skips the unreachable
+   * ones.
+   */
   private boolean isBuilder(TableKey key) {
-    List<String> holders = catalog.getPlacement().listHolders(key.slot());
-    return holders
-        .get(Math.floorMod(SealReader.hashRows(key) >> Integer.SIZE, holders.size()))
-        .equals(environment.nodeName());
+    List<String> holders =
+        catalog.getPlacement().listHolders(key.slot()).stream()
+            .filter(
+                name ->
+                    key.saved().isSealed()
+                        || name.equals(environment.nodeName())
+                        || catalog.isReachable(name))
+            .toList();
+    return !holders.isEmpty()
+        && holders
+            .get(Math.floorMod(SealReader.hashRows(key) >> Integer.SIZE, holders.size()))
+            .equals(environment.nodeName());
   }
 
   private CompletableFuture<?> buildTable(

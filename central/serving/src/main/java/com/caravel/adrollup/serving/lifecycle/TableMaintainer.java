@@ -27,6 +27,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,6 +76,9 @@ public final class TableMaintainer {
 
   /** The tables of which other nodes are now the holders. */
   private final SortedSet<TableKey> movedKeys = new TreeSet<>();
+
+  /** The tables that this node verifies for a builder whose other holders are unreachable. */
+  private final Set<TableKey> substitutedKeys = new HashSet<>();
 
   /** The round in which each replaced table of an open day was first seen as such. */
   private Map<TableKey, Long> replacementRoundsByKey = new HashMap<>();
@@ -189,7 +193,8 @@ public final class TableMaintainer {
             layout -> {
               for (TableSlot slot : layout.listAllSlots()) {
                 TableKey key = layout.createKey(slot);
-                if (catalog.getPlacement().listHolders(slot).contains(environment.nodeName())) {
+                if (catalog.getPlacement().listHolders(slot).contains(environment.nodeName())
+                    || substitutedKeys.contains(key)) {
                   DayLayout.Goal goal = layout.getGoal(slot);
                   Assignment known = previous.get(key);
                   assignmentsByKey.put(
@@ -200,6 +205,7 @@ public final class TableMaintainer {
                 }
               }
             });
+    substitutedKeys.retainAll(assignmentsByKey.keySet());
     store.deleteTables(manifest -> isObsolete(manifest.id().key()));
   }
 
@@ -264,7 +270,16 @@ public final class TableMaintainer {
   }
 
   private void handleAnnouncement(Copy copy) {
-    Assignment assignment = assignmentsByKey.get(copy.id().key());
+    TableKey key = copy.id().key();
+    if (copy.isComplete()
+        && !copy.verified()
+        && !assignmentsByKey.containsKey(key)
+        && !key.saved().isSealed()
+        && substitutedKeys.add(key)) {
+      catalogChangeCount = -1;
+      var _ = listPendingAssignments();
+    }
+    Assignment assignment = assignmentsByKey.get(key);
     if (assignment != null && assignment.goal.version() == copy.id().version()) {
       assignment.peerCopies = List.of(copy);
       startJobs();
@@ -287,6 +302,10 @@ public final class TableMaintainer {
       BuildSlots.Lane lane = slots.getLane(layout);
       if (job == null) {
         assignment.peerCopies = null;
+        endSubstitution(assignment.key);
+        if (assignment.isMetBy(store.findUnverified(assignment.key))) {
+          transfer.announceTables(assignment.key, findSubstitute(assignment.key).stream().toList());
+        }
       } else if (lane.tryAcquire(job.heapBytes())) {
         assignment.peerCopies = null;
         runningKeys.add(assignment.key);
@@ -297,6 +316,7 @@ public final class TableMaintainer {
                       lane.release(job.heapBytes());
                       runningKeys.remove(assignment.key);
                       recordOutcome(assignment, failure);
+                      endSubstitution(assignment.key);
                       startJobs();
                     },
                     environment.loop());
@@ -304,6 +324,25 @@ public final class TableMaintainer {
         fullLanes.add(lane);
       }
     }
+  }
+
+  /**
+   * Returns the node that should verify this holder's table of an open day, if no other holder can.
+   * Cutoffs would otherwise stall until that node takes over.
+   */
+  private Optional<String> findSubstitute(TableKey key) {
+    return catalog.getPlacement().listCopySources(key.slot()).stream()
+        .filter(name -> !name.equals(environment.nodeName()) && catalog.isReachable(name))
+        .findFirst()
+        .filter(
+            name ->
+                !key.saved().isSealed()
+                    && !catalog.getPlacement().listHolders(key.slot()).contains(name));
+  }
+
+  /** The substitute keeps its copy like a former holder. */
+  private void endSubstitution(TableKey key) {
+    catalogChangeCount = substitutedKeys.remove(key) ? -1 : catalogChangeCount;
   }
 
   private boolean isCurrent(Assignment assignment) {
@@ -324,7 +363,11 @@ public final class TableMaintainer {
         assignment.recordSuccess();
       }
       transfer.announceTables(
-          assignment.key, catalog.getPlacement().listHolders(assignment.key.slot()));
+          assignment.key,
+          Stream.concat(
+                  catalog.getPlacement().listHolders(assignment.key.slot()).stream(),
+                  findSubstitute(assignment.key).stream())
+              .toList());
     } else if (Futures.unwrap(failure) instanceof TableTooLargeException cause) {
       assignment
           .recordTooLarge(cause)
