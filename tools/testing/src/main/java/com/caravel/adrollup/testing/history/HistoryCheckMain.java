@@ -36,6 +36,14 @@ public final class HistoryCheckMain {
     return checkHistory(historyPath);
   }
 
+  @Command(name = "record", description = "Records a history, and leaves its check for later.")
+  void recordHistory(
+      @Option(names = "--history", required = true, paramLabel = "FILE") Path historyPath,
+      @Mixin RunOptions options)
+      throws IOException, InterruptedException {
+    HistoryRun.recordHistory(options, historyPath);
+  }
+
   @Command(
       name = "timeline",
       description = "Prints a history's latencies and lags over time, as CSV.")

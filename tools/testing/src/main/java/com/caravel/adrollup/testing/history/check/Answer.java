@@ -1,5 +1,6 @@
 package com.caravel.adrollup.testing.history.check;
 
+import java.util.List;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
@@ -26,8 +27,9 @@ record Answer(
     JsonNode body = read.response().parseBody();
 
     Map<String, Sums> rows = new LinkedHashMap<>();
+    List<String> declaredMetrics = read.query().grouping().declaredFields().listMetrics();
     for (JsonNode row : body.required("rows")) {
-      rows.put(read.query().grouping().parseKey(row), Sums.parseRow(row));
+      rows.put(read.query().grouping().parseKey(row), Sums.parseRow(row, declaredMetrics));
     }
     JsonNode completeness = body.required("completeness");
     Map<String, Long> watermarks = new HashMap<>();
@@ -50,8 +52,7 @@ record Answer(
 
   /** Returns whether attempt was acknowledged before its site's watermark, by any node's clock. */
   boolean coversAttempt(SliceHistory.Attempt attempt) {
-    return attempt.acknowledgedTimeMs
-        < watermarks.getOrDefault(attempt.site, 0L) - attempt.maxClockOffsetMs;
+    return attempt.precedesWatermark(watermarks);
   }
 
   /** Returns what identifies the read in the history. */

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.testing.history.check;
 
+import com.caravel.adrollup.testing.history.record.DeclaredFields;
+import java.util.HashMap;
 import com.caravel.adrollup.testing.history.check.Findings.Violation;
 import com.caravel.adrollup.testing.history.record.Grouping;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
@@ -21,7 +23,7 @@ final class FinalStateChecker {
   private final Findings findings;
   private final Recounts recounts;
   private final Set<ReplicaReport> checkedReports = new HashSet<>();
-  private final Set<String> countedReplicas = new HashSet<>();
+  private final Map<String, List<String>> runningNodesByReplica = new HashMap<>();
   private final Set<String> rankedReplicas = new HashSet<>();
 
   FinalStateChecker(WriteIndex writes, Recounts recounts, Findings findings) {
@@ -47,14 +49,15 @@ final class FinalStateChecker {
     if (writes.selectSlices(answer.read().query()).stream()
         .allMatch(slice -> slice.isFinalIn(answer))) {
       compareWithRecount(answer, Violation.WRONG_SUMS);
-      findings.addCount(Mechanism.CONSTANT_DAY_REPORT, 1);
+      boolean isDeclared = answer.read().query().grouping().declaredFields() != DeclaredFields.NONE;
+      findings.addCount(isDeclared ? Mechanism.DECLARED_REPORT : Mechanism.CONSTANT_DAY_REPORT, 1);
     } else {
-      findings.addCount("reports of constant days whose watermarks were too old for a recount", 1);
+      findings.addCount("reports that were not recounted, because an event could still change", 1);
     }
   }
 
   void checkCount(HistoryEntry.ReplicaCount count) {
-    countedReplicas.addAll(count.nodes());
+    count.nodes().forEach(node -> runningNodesByReplica.put(node, count.nodes()));
     if (count.storedEventCount() != countEvents()) {
       findings.addViolation(
           Violation.DIVERGED_REPLICA, "%s, expected %d".formatted(count, countEvents()));
@@ -65,10 +68,17 @@ final class FinalStateChecker {
   void checkReplicasWereRead(List<String> replicas) {
     findings.addCount("distinct events in the final reports", countEvents());
     for (String node : replicas) {
-      long reportCount = checkedReports.stream().filter(report -> report.node.equals(node)).count();
+      // A report through any running node reads all the running replicas.
+      List<String> running = runningNodesByReplica.getOrDefault(node, List.of());
+      long reportCount =
+          checkedReports.stream()
+              .filter(report -> running.contains(report.node))
+              .filter(report -> Grouping.SINGLE_FIELD.contains(report.grouping))
+              .map(report -> List.of(report.grouping, report.rawSource))
+              .distinct()
+              .count();
       if (reportCount < 2L * Grouping.SINGLE_FIELD.size()
-          || !countedReplicas.contains(node)
-          || !rankedReplicas.contains(node)) {
+          || running.stream().noneMatch(rankedReplicas::contains)) {
         findings.addViolation(Violation.INCOMPLETE_HISTORY, "final reads are missing for " + node);
       }
     }

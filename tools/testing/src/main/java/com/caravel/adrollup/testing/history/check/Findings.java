@@ -37,6 +37,12 @@ public final class Findings {
     DIVERGED_WAREHOUSE,
     /** A statement has changed, or its chain does not bill each amount once. */
     WRONG_STATEMENT,
+    /** A list omits a statement, a catalog entry or an open void that had been confirmed. */
+    MISSING_DOCUMENT,
+    /** A zone that was cut off answered a request that needs a quorum. */
+    SUCCESS_WITHOUT_QUORUM,
+    /** Reports or billing paused for too long outside a lost zone. */
+    LONG_PAUSE,
     /** A corrupt file or backup, wrong rows or an invalid sealed day that no fault explains. */
     UNEXPLAINED_DAMAGE,
     /** The history does not prove that a required mechanism ran. */

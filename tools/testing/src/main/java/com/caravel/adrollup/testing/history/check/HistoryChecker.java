@@ -33,6 +33,9 @@ public final class HistoryChecker {
   private final Recounts recounts;
   private final StatementChecker statements;
   private final MechanismChecker mechanisms = new MechanismChecker(findings);
+  private final OperationChecker operations = new OperationChecker(findings);
+  private final OutageChecker zoneOutages = new OutageChecker(findings);
+  private final WatermarkIndex watermarks = new WatermarkIndex();
   private final Set<Long> columnarWriteIds = new HashSet<>();
   private HistoryEntry.@Nullable Header header;
   private List<String> finalReplicas = List.of();
@@ -62,6 +65,7 @@ public final class HistoryChecker {
         findings.addCount("actions: " + action.name(), 1);
         outages.recordAction(action);
       }
+      case HistoryEntry.Isolation isolation -> revisions.restartListing(isolation.nodes());
       case HistoryEntry.ReplicaCount count -> finalState.checkCount(count);
       case HistoryEntry.RevisionPage page when page.response().isSuccessful() ->
           revisions.checkPage(page);
@@ -70,6 +74,12 @@ public final class HistoryChecker {
         checkRead("exports", export.read());
         findings.addCount(Mechanism.EXPORT, export.read().response().isSuccessful() ? 1 : 0);
       }
+      case HistoryEntry.SqlRead sql -> {
+        checkRead("SQL statements", sql.read());
+        findings.addCount(Mechanism.SQL_QUERY, sql.read().response().isSuccessful() ? 1 : 0);
+      }
+      case HistoryEntry.Operation operation -> checkOperation(operation);
+      case HistoryEntry.Outage outage -> zoneOutages.addOutage(outage);
       case HistoryEntry.Statement statement ->
           statements.checkStatement(statement.response().parseBody());
       case HistoryEntry.WarehouseCopy copy -> checkWarehouse(copy);
@@ -89,6 +99,15 @@ public final class HistoryChecker {
     }
     if (write.columnar()) {
       columnarWriteIds.add(write.id());
+    }
+  }
+
+  private void checkOperation(HistoryEntry.Operation operation) {
+    zoneOutages.addOperation(operation);
+    if (operation.response().isSuccessful()) {
+      operations.checkOperation(operation);
+    } else {
+      checkFailure("operations " + operation.kind(), operation.response());
     }
   }
 
@@ -136,9 +155,11 @@ public final class HistoryChecker {
     }
     HistoryEntry.Header currentHeader = Objects.requireNonNull(header, "The history has no header");
     new CompletenessChecker(answer, findings).checkCompleteness(currentHeader);
+    zoneOutages.addAnswer(answer);
+    watermarks.addAnswer(answer);
     boolean isFinalRanking = read.isolated() && read.query().ranking() != null;
-    if (read.query().grouping() == Grouping.CREATIVE && !isFinalRanking) {
-      new RowChecker(answer, findings).checkRows(writes);
+    if (read.query().grouping().equals(Grouping.CREATIVE) && !isFinalRanking) {
+      new RowChecker(answer, watermarks.findWatermarksAtRequest(read), findings).checkRows(writes);
     } else if (!read.isolated()) {
       finalState.checkConstantAnswer(answer);
     }
@@ -177,9 +198,10 @@ public final class HistoryChecker {
     } else {
       finalState.checkReplicasWereRead(finalReplicas);
       revisions.checkReplicasWereRead(finalReplicas);
-      statements.checkChain();
+      statements.checkChain(operations.getStatementIds());
     }
     mechanisms.checkMechanisms(writes);
+    zoneOutages.checkOutages();
     for (String name : List.of(REQUIRED_ROWS, POSITION_ROWS)) {
       if (findings.getCount(name) == 0) {
         findings.addViolation(Violation.INCOMPLETE_HISTORY, "there are no " + name);

@@ -34,9 +34,10 @@ final class Recounts {
   }
 
   private static Map<String, Sums> recountEvents(Selection selection) {
+    int declaredMetricCount = selection.grouping.declaredFields().listMetrics().size();
     Map<Grouping.Key, Sums> sumsByKey =
         selection.slices.parallelStream()
-            .flatMap(slice -> listCountedEvents(slice, selection.grouping))
+            .flatMap(slice -> listCountedEvents(slice, selection.grouping, declaredMetricCount))
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Sums::plus));
     Map<String, Sums> rows = new HashMap<>();
     sumsByKey.forEach((key, sums) -> rows.put(selection.grouping.formatKey(key), sums));
@@ -44,7 +45,7 @@ final class Recounts {
   }
 
   private static Stream<Map.Entry<Grouping.Key, Sums>> listCountedEvents(
-      SliceHistory slice, Grouping grouping) {
+      SliceHistory slice, Grouping grouping, int declaredMetricCount) {
     Block block = slice.block;
     Variant winner = slice.getWinner();
     return IntStream.range(0, winner == Variant.VOID ? 0 : block.sliceSize())
@@ -53,13 +54,6 @@ final class Recounts {
             index ->
                 Map.entry(
                     grouping.getKey(block, index, winner),
-                    Sums.ofEvent(block, index, winner)
-                        .plus(
-                            new Sums(
-                                0,
-                                0,
-                                0,
-                                grouping == Grouping.DEAL ? block.getFee(index, winner) : 0,
-                                0))));
+                    Sums.ofEvent(block, index, winner, declaredMetricCount)));
   }
 }

@@ -54,6 +54,10 @@ final class RevisionChecker {
     }
   }
 
+  void restartListing(List<String> nodes) {
+    unlistedByReplicas.remove(nodes);
+  }
+
   void checkPage(HistoryEntry.RevisionPage page) {
     Set<SliceKey> unlisted =
         unlistedByReplicas.computeIfAbsent(page.nodes(), _ -> new HashSet<>(slices.keySet()));

@@ -37,15 +37,16 @@ final class RowChecker {
         cost += minCounts[variant.getRank()] * variant.getCostOffset();
         revenue += minCounts[variant.getRank()] * variant.getRevenue();
       }
-      return new Sums(
-          required.impressions(), required.clicks(), required.conversions(), cost, revenue);
+      return required.withAmounts(cost, revenue);
     }
   }
 
   private final Answer answer;
+  private final Map<String, Long> watermarksAtRequest;
   private final Findings findings;
 
-  RowChecker(Answer answer, Findings findings) {
+  RowChecker(Answer answer, Map<String, Long> watermarksAtRequest, Findings findings) {
+    this.watermarksAtRequest = watermarksAtRequest;
     this.answer = answer;
     this.findings = findings;
   }
@@ -54,11 +55,8 @@ final class RowChecker {
     Query query = answer.read().query();
     Map<String, Sums> remainingRows = new HashMap<>(answer.rows());
     Map<String, Sums> omittedRows = new HashMap<>();
-    for (List<SliceHistory> slices : writes.getBlocks()) {
+    for (List<SliceHistory> slices : writes.selectBlocks(query)) {
       Block block = slices.getFirst().block;
-      if (!query.selectsBlock(block)) {
-        continue;
-      }
       String key = Integer.toString(block.id());
       Sums row = remainingRows.remove(key);
       if (Sums.ZERO.equals(row)) {
@@ -94,7 +92,11 @@ final class RowChecker {
   private void countRequiredRow(List<SliceHistory> slices, Bounds bounds) {
     long minCount = bounds.required.getEventCount();
     if (answer.read().query().position() != null) {
-      if (minCount > computeBounds(slices, answer::coversAttempt).required.getEventCount()) {
+      Predicate<SliceHistory.Attempt> isRequiredAnyway =
+          attempt ->
+              answer.coversAttempt(attempt)
+                  && (!isInPosition(attempt) || attempt.precedesWatermark(watermarksAtRequest));
+      if (minCount > computeBounds(slices, isRequiredAnyway).required.getEventCount()) {
         findings.addCount(HistoryChecker.POSITION_ROWS, 1);
       }
     } else if (minCount > 0 && !answer.read().isolated()) {
@@ -140,12 +142,7 @@ final class RowChecker {
       originalCost -= count * variant.getCostOffset();
     }
     Sums asOriginals =
-        new Sums(
-            row.impressions(),
-            row.clicks(),
-            row.conversions(),
-            originalCost,
-            decodedCount * Variant.ORIGINAL.getRevenue());
+        row.withAmounts(originalCost, decodedCount * Variant.ORIGINAL.getRevenue());
     // At either limit the count determines the set of events, and so every sum. Between the limits
     // some shards have folded a write and others have not.
     boolean exact = eventCount == minCount || eventCount == maxCount;

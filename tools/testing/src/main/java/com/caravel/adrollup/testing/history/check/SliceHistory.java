@@ -1,5 +1,6 @@
 package com.caravel.adrollup.testing.history.check;
 
+import java.util.Map;
 import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.Variant;
 import java.util.ArrayList;
@@ -28,6 +29,10 @@ final class SliceHistory {
       this.site = site;
       this.sentTimeMs = sentTimeMs;
       this.eventCount = eventCount;
+    }
+
+    boolean precedesWatermark(Map<String, Long> watermarksBySite) {
+      return acknowledgedTimeMs < watermarksBySite.getOrDefault(site, 0L) - maxClockOffsetMs;
     }
   }
 
@@ -168,7 +173,7 @@ final class SliceHistory {
     if (originalSums == null) {
       Sums sums = Sums.ZERO;
       for (int offset = 0; offset < block.sliceSize(); offset++) {
-        sums = sums.plus(Sums.ofEvent(block, index * block.sliceSize() + offset, Variant.ORIGINAL));
+        sums = sums.plus(Sums.ofEvent(block, index * block.sliceSize() + offset, Variant.ORIGINAL, 0));
       }
       originalSums = sums;
     }

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.testing.history.check;
 
+import java.util.Set;
+import java.util.HashSet;
 import com.caravel.adrollup.testing.history.check.Findings.Violation;
 import com.caravel.adrollup.testing.history.record.Grouping;
 import com.caravel.adrollup.testing.history.record.Mechanism;
@@ -18,6 +20,7 @@ final class StatementChecker {
   private final Recounts recounts;
   private final Findings findings;
   private final Map<String, JsonNode> statementsById = new LinkedHashMap<>();
+  private final Set<String> periodStarts = new HashSet<>();
   private final Map<Long, Map<String, Sums>> billedByPeriod = new HashMap<>();
 
   StatementChecker(Recounts recounts, Findings findings) {
@@ -31,6 +34,10 @@ final class StatementChecker {
     if (first == null) {
       statement.required("rows").forEach(row -> addRow(statement.required("from"), row));
       statement.path("adjustments").forEach(row -> addRow(row.required("period_from"), row));
+      if (!periodStarts.add(statement.required("from").asText())) {
+        findings.addViolation(
+            Violation.WRONG_STATEMENT, "statement " + id + " bills a period for the second time");
+      }
       findings.addCount("statements checked", 1);
       findings.addCount(Mechanism.STATEMENT_ADJUSTMENT, statement.path("adjustments").size());
     } else if (!first.equals(statement)) {
@@ -38,7 +45,11 @@ final class StatementChecker {
     }
   }
 
-  void checkChain() {
+  /** Checks the chain, which must have all of listedIds. */
+  void checkChain(Set<String> listedIds) {
+    for (String listedId : listedIds.stream().filter(id -> !statementsById.containsKey(id)).toList()) {
+      findings.addViolation(Violation.WRONG_STATEMENT, "statement " + listedId + " is not in the chain");
+    }
     statementsById.forEach(
         (id, statement) -> {
           long fromMs = Answer.parseTime(statement.required("from"));

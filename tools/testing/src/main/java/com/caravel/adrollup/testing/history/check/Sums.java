@@ -3,32 +3,74 @@ package com.caravel.adrollup.testing.history.check;
 import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.Variant;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 
-/** The five sums of a report row. */
-record Sums(long impressions, long clicks, long conversions, long cost, long revenue) {
-  static final Sums ZERO = new Sums(0, 0, 0, 0, 0);
+/**
+ * The sums of a report row.
+ *
+ * @param otherEvents the number of events of declared types
+ * @param declaredChecksum a weighted sum of the declared metrics that the report has, modulo 2^64
+ */
+record Sums(
+    long impressions,
+    long clicks,
+    long conversions,
+    long otherEvents,
+    long cost,
+    long revenue,
+    long declaredChecksum) {
+  static final Sums ZERO = new Sums(0, 0, 0, 0, 0, 0, 0);
+
+  /** Odd, so that no single wrong metric leaves the checksum unchanged. */
+  private static final long CHECKSUM_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   static Sums parseRow(JsonNode row) {
-    return new Sums(
-        parseSum(row, "impressions"),
-        parseSum(row, "clicks"),
-        parseSum(row, "conversions"),
-        parseSum(row, "cost_micros") + row.path("fee_micros").asLong(),
-        parseSum(row, "revenue_micros"));
+    return parseRow(row, List.of());
   }
 
-  static Sums ofEvent(Block block, int eventIndex, Variant variant) {
+  /** Parses a row of a report, or one of a statement, which does not count other events. */
+  static Sums parseRow(JsonNode row, List<String> declaredMetrics) {
+    long impressions = parseSum(row, "impressions");
+    long clicks = parseSum(row, "clicks");
+    long conversions = parseSum(row, "conversions");
+    long checksum = 0;
+    for (String metric : declaredMetrics) {
+      checksum = checksum * CHECKSUM_MULTIPLIER + parseSum(row, metric);
+    }
+    return new Sums(
+        impressions,
+        clicks,
+        conversions,
+        row.has("events") ? parseSum(row, "events") - impressions - clicks - conversions : 0,
+        parseSum(row, "cost_micros"),
+        parseSum(row, "revenue_micros"),
+        checksum);
+  }
+
+  static Sums ofEvent(Block block, int eventIndex, Variant variant, int declaredMetricCount) {
     int type = block.getTypeIndex(eventIndex);
+    long checksum = 0;
+    for (int index = 0; index < declaredMetricCount; index++) {
+      checksum =
+          checksum * CHECKSUM_MULTIPLIER + block.getDeclaredMetric(index, eventIndex, variant);
+    }
     return new Sums(
         type == 0 ? 1 : 0,
         type == 1 ? 1 : 0,
         type == 2 ? 1 : 0,
+        type > 2 ? 1 : 0,
         block.getCost(eventIndex, variant),
-        variant.getRevenue());
+        variant.getRevenue(),
+        checksum);
   }
 
   long getEventCount() {
-    return impressions + clicks + conversions;
+    return impressions + clicks + conversions + otherEvents;
+  }
+
+  Sums withAmounts(long newCost, long newRevenue) {
+    return new Sums(
+        impressions, clicks, conversions, otherEvents, newCost, newRevenue, declaredChecksum);
   }
 
   Sums plus(Sums other) {
@@ -36,8 +78,10 @@ record Sums(long impressions, long clicks, long conversions, long cost, long rev
         impressions + other.impressions,
         clicks + other.clicks,
         conversions + other.conversions,
+        otherEvents + other.otherEvents,
         Math.addExact(cost, other.cost),
-        Math.addExact(revenue, other.revenue));
+        Math.addExact(revenue, other.revenue),
+        declaredChecksum + other.declaredChecksum);
   }
 
   private static long parseSum(JsonNode row, String metric) {

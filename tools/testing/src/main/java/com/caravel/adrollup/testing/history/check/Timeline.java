@@ -97,7 +97,7 @@ public final class Timeline {
   }
 
   private void addRows(Answer answer) {
-    if (answer.read().query().grouping() == Grouping.CREATIVE) {
+    if (answer.read().query().grouping().equals(Grouping.CREATIVE)) {
       answer.rows().forEach((key, row) -> addRow(answer.read(), key, row));
     }
   }

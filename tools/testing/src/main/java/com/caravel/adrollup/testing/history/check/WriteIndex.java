@@ -1,5 +1,7 @@
 package com.caravel.adrollup.testing.history.check;
 
+import java.util.HashMap;
+import java.util.stream.Stream;
 import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
@@ -22,6 +24,7 @@ public final class WriteIndex {
   private final NavigableMap<Integer, List<SliceHistory>> slicesByBlock = new TreeMap<>();
   private final NavigableMap<Long, SliceHistory.Attempt> attempts = new TreeMap<>();
 
+  private final Map<Long, List<List<SliceHistory>>> blocksByAdvertiser = new HashMap<>();
   private long maxClockOffsetMs;
 
   private WriteIndex() {}
@@ -29,6 +32,9 @@ public final class WriteIndex {
   public static WriteIndex readHistory(Path historyPath) throws IOException {
     WriteIndex index = new WriteIndex();
     HistoryFile.readEntries(historyPath, index::addEntry);
+    for (List<SliceHistory> slices : index.getBlocks()) {
+      index.blocksByAdvertiser.computeIfAbsent(slices.getFirst().block.getAdvertiser(), _ -> new ArrayList<>()).add(slices);
+    }
     return index;
   }
 
@@ -82,10 +88,25 @@ public final class WriteIndex {
     return Objects.requireNonNull(attempts.get(writeId), "Unknown writeId");
   }
 
+  /** Returns the slices of each block that query selects. */
+  List<List<SliceHistory>> selectBlocks(Query query) {
+    Stream<List<SliceHistory>> candidates;
+    if (!query.campaigns().isEmpty()) {
+      candidates =
+          query.campaigns().stream()
+              .map(campaign -> campaign * Block.BLOCKS_PER_CAMPAIGN)
+              .flatMap(id -> slicesByBlock.subMap(id, id + Block.BLOCKS_PER_CAMPAIGN).values().stream());
+    } else if (query.advertiser() != null) {
+      candidates = blocksByAdvertiser.getOrDefault(query.advertiser(), List.of()).stream();
+    } else {
+      return List.copyOf(getBlocks());
+    }
+    return candidates.filter(slices -> query.selectsBlock(slices.getFirst().block)).toList();
+  }
+
   /** Returns the slices that query selects. */
   List<SliceHistory> selectSlices(Query query) {
-    return getBlocks().stream()
-        .filter(slices -> query.selectsBlock(slices.getFirst().block))
+    return selectBlocks(query).stream()
         .flatMap(List::stream)
         .filter(slice -> query.selectsTime(slice.getTimeMs()))
         .toList();

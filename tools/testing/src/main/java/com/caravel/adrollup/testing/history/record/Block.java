@@ -16,10 +16,9 @@ import java.util.UUID;
  *
  * @param timeMs the event time of slice 0
  * @param timeStepMs how much older each further slice is; at least 1
- * @param hasDeclaredFields whether its events have the fields of {@link #SCHEMA_FILE}
  */
 public record Block(
-    int id, long seed, int sliceSize, long timeMs, long timeStepMs, boolean hasDeclaredFields) {
+    int id, long seed, int sliceSize, long timeMs, long timeStepMs, DeclaredFields declaredFields) {
   public static final int SLICE_COUNT = 8;
   public static final int BLOCKS_PER_CAMPAIGN = 16;
 
@@ -28,16 +27,12 @@ public record Block(
 
   public static final long LARGE_ADVERTISER = Long.MAX_VALUE - 24;
 
-  public static final String SCHEMA_FILE =
-"""
-{"dimensions": {"deal": {"type": "string"}}, "amounts": {"fee_micros": {"money": true}}}""";
-
   private static final List<String> TYPES = List.of("impression", "click", "conversion");
   private static final List<EventType> EVENT_TYPES =
       List.of(EventType.IMPRESSION, EventType.CLICK, EventType.CONVERSION);
 
   public Block(int id, long seed, int sliceSize, long timeMs, long timeStepMs) {
-    this(id, seed, sliceSize, timeMs, timeStepMs, false);
+    this(id, seed, sliceSize, timeMs, timeStepMs, DeclaredFields.NONE);
   }
 
   /** Returns the large advertiser for 30% of blocks, else one of 2,999 by a Zipf distribution. */
@@ -50,8 +45,12 @@ public record Block(
     return timeMs - slice * timeStepMs;
   }
 
-  /** Returns 0 for an impression, 1 for a click and 2 for a conversion. */
+  /** Returns 0 for an impression, 1 for a click, 2 for a conversion, and more for a declared type. */
   public int getTypeIndex(int eventIndex) {
+    int declaredIndex = declaredFields.findTypeIndex(hashEvent(eventIndex));
+    if (declaredIndex >= 0) {
+      return TYPES.size() + declaredIndex;
+    }
     long permille = (hashEvent(eventIndex) >> 32) % 1000;
     return permille < 980 ? 0 : permille < 997 ? 1 : 2;
   }
@@ -73,13 +72,13 @@ public record Block(
     return (int) (hashEvent(eventIndex) % 5 + variant.getRank()) % 5;
   }
 
-  /** Returns a value that differs by variant, or 0 if the event has no deal. */
-  public int getDeal(int eventIndex, Variant variant) {
-    return hasDeclaredFields ? (int) ((hashEvent(eventIndex) >> 15) % 500 + variant.getRank()) : 0;
+  public long getDeclaredValue(int dimensionIndex, int eventIndex, Variant variant) {
+    return declaredFields.getValue(dimensionIndex, hashEvent(eventIndex), variant);
   }
 
-  public long getFee(int eventIndex, Variant variant) {
-    return hasDeclaredFields ? getCost(eventIndex, variant) / 3 : 0;
+  /** Returns the value of the metric at metricIndex of {@link DeclaredFields#listMetrics}. */
+  public long getDeclaredMetric(int metricIndex, int eventIndex, Variant variant) {
+    return declaredFields.getMetric(metricIndex, hashEvent(eventIndex), variant);
   }
 
   public int getCampaign() {
@@ -92,7 +91,7 @@ public record Block(
         "advertiser",
         getAdvertiser(),
         "type",
-        TYPES.get(getTypeIndex(slice * sliceSize)),
+        getTypeName(slice * sliceSize),
         "event_time",
         getSliceTimeMs(slice),
         "event_id",
@@ -109,7 +108,7 @@ public record Block(
       long hash = hashEvent(index);
       int publisher = getPublisher(index);
       output.append("{\"event_id\":\"").append(getEventId(index)).append(sharedFields);
-      output.append(",\"type\":\"").append(TYPES.get(getTypeIndex(index)));
+      output.append(",\"type\":\"").append(getTypeName(index));
       output.append("\",\"publisher\":\"publisher-").append(publisher);
       output.append("\",\"placement\":\"placement-").append(getPlacement(publisher, hash));
       output.append("\",\"country\":\"country-").append(getCountry(index));
@@ -118,12 +117,7 @@ public record Block(
       output.append("\",\"os\":\"os-").append(getOs(hash));
       output.append("\",\"browser\":\"browser-").append(getBrowser(hash));
       output.append("\",\"cost_micros\":").append(getCost(index, variant));
-      if (getDeal(index, variant) > 0) {
-        output.append(",\"deal\":\"deal-").append(getDeal(index, variant)).append('"');
-      }
-      if (hasDeclaredFields) {
-        output.append(",\"fee_micros\":").append(getFee(index, variant));
-      }
+      declaredFields.appendFields(hash, variant, output);
       if (variant.getRevision() > 0) {
         output.append(",\"revision\":").append(variant.getRevision());
         output.append(",\"void\":").append(variant == Variant.VOID);
@@ -161,6 +155,11 @@ public record Block(
     }
   }
 
+  private String getTypeName(int eventIndex) {
+    int index = getTypeIndex(eventIndex);
+    return index < TYPES.size() ? TYPES.get(index) : DeclaredFields.getTypeName(index - TYPES.size());
+  }
+
   private static long getPlacement(int publisher, long hash) {
     return publisher * 5L + (hash >> 3) % 5;
   }
@@ -194,7 +193,7 @@ public record Block(
   }
 
   /** Returns 63 bits of the SplitMix64 finalizer. */
-  private static long mixBits(long value) {
+  static long mixBits(long value) {
     long mixed = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
     mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
     return (mixed ^ (mixed >>> 31)) >>> 1;

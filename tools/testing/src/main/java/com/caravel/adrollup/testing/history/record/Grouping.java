@@ -4,30 +4,32 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The keys by which the check's reports are grouped. */
-public enum Grouping {
-  CREATIVE,
-  ADVERTISER,
-  HOUR,
-  PUBLISHER,
-  COUNTRY,
-  DEVICE,
-  ADVERTISER_HOUR,
+/**
+ * The keys by which a report is grouped.
+ *
+ * @param fields their names, separated by a space
+ * @param declaredFields the schema of a declared dimension, whose metrics the report then has too
+ */
+public record Grouping(String fields, DeclaredFields declaredFields) {
+  public static final Grouping CREATIVE = createBuiltIn("creative");
+  public static final Grouping ADVERTISER = createBuiltIn("advertiser");
+  public static final Grouping HOUR = createBuiltIn("hour");
+  public static final Grouping PUBLISHER = createBuiltIn("publisher");
+  public static final Grouping COUNTRY = createBuiltIn("country");
+  public static final Grouping DEVICE = createBuiltIn("device");
+  public static final Grouping ADVERTISER_HOUR = createBuiltIn("advertiser hour");
+
   /** Has millions of groups, so that the shards' nodes merge them. */
-  PUBLISHER_COUNTRY,
-
-  /** A declared dimension. The cost of its groups includes the declared fee. */
-  DEAL;
-
-  public static final List<Grouping> BUILT_IN =
-      Stream.of(values()).filter(grouping -> grouping != DEAL).toList();
+  public static final Grouping PUBLISHER_COUNTRY = createBuiltIn("publisher country");
 
   public static final List<Grouping> SINGLE_FIELD =
       List.of(CREATIVE, ADVERTISER, HOUR, PUBLISHER, COUNTRY, DEVICE);
+
+  public static final List<Grouping> BUILT_IN =
+      Stream.concat(SINGLE_FIELD.stream(), Stream.of(ADVERTISER_HOUR, PUBLISHER_COUNTRY)).toList();
 
   /** Identifies a group by one number for each field; second is 0 if there is only one. */
   public record Key(long first, long second) {
@@ -43,38 +45,44 @@ public enum Grouping {
   }
 
   public List<String> getFieldNames() {
-    return List.of(name().toLowerCase(Locale.ROOT).split("_", -1));
+    return List.of(fields.split(" ", -1));
   }
 
   public boolean startsWithInteger() {
-    return this == CREATIVE || this == ADVERTISER || this == ADVERTISER_HOUR;
+    return declaredFields == DeclaredFields.NONE
+        ? List.of(CREATIVE, ADVERTISER, ADVERTISER_HOUR).contains(this)
+        : DeclaredFields.isInteger(DeclaredFields.parseDimensionIndex(fields));
   }
 
   public Key getKey(Block block, int eventIndex, Variant variant) {
     long hour = block.getSliceTimeMs(eventIndex / block.sliceSize()) / 3_600_000;
-    return switch (this) {
-      case CREATIVE -> new Key(block.id(), 0);
-      case ADVERTISER -> new Key(block.getAdvertiser(), 0);
-      case HOUR -> new Key(hour, 0);
-      case PUBLISHER -> new Key(block.getPublisher(eventIndex), 0);
-      case COUNTRY -> new Key(block.getCountry(eventIndex), 0);
-      case DEVICE -> new Key(block.getDevice(eventIndex, variant), 0);
-      case DEAL -> new Key(block.getDeal(eventIndex, variant), 0);
-      case ADVERTISER_HOUR -> new Key(block.getAdvertiser(), hour);
-      case PUBLISHER_COUNTRY ->
+    return switch (fields) {
+      case "creative" -> new Key(block.id(), 0);
+      case "advertiser" -> new Key(block.getAdvertiser(), 0);
+      case "hour" -> new Key(hour, 0);
+      case "publisher" -> new Key(block.getPublisher(eventIndex), 0);
+      case "country" -> new Key(block.getCountry(eventIndex), 0);
+      case "device" -> new Key(block.getDevice(eventIndex, variant), 0);
+      case "advertiser hour" -> new Key(block.getAdvertiser(), hour);
+      case "publisher country" ->
           new Key(block.getPublisher(eventIndex), block.getCountry(eventIndex));
+      default ->
+          new Key(
+              block.getDeclaredValue(
+                  DeclaredFields.parseDimensionIndex(fields), eventIndex, variant),
+              0);
     };
   }
 
   /** Returns the values of key as a report prints them, separated by a space. */
   public String formatKey(Key key) {
-    return switch (this) {
-      case CREATIVE, ADVERTISER -> Long.toString(key.first);
-      case HOUR -> formatHour(key.first);
-      case PUBLISHER, COUNTRY, DEVICE -> getFieldNames().getFirst() + "-" + key.first;
-      case DEAL -> key.first == 0 ? "" : "deal-" + key.first;
-      case ADVERTISER_HOUR -> key.first + " " + formatHour(key.second);
-      case PUBLISHER_COUNTRY -> "publisher-" + key.first + " country-" + key.second;
+    return switch (fields) {
+      case "creative", "advertiser" -> Long.toString(key.first);
+      case "hour" -> formatHour(key.first);
+      case "publisher", "country", "device" -> fields + "-" + key.first;
+      case "advertiser hour" -> key.first + " " + formatHour(key.second);
+      case "publisher country" -> "publisher-" + key.first + " country-" + key.second;
+      default -> DeclaredFields.formatValue(DeclaredFields.parseDimensionIndex(fields), key.first);
     };
   }
 
@@ -83,6 +91,15 @@ public enum Grouping {
     return getFieldNames().stream()
         .map(field -> row.required(field).asText())
         .collect(Collectors.joining(" "));
+  }
+
+  @Override
+  public String toString() {
+    return fields;
+  }
+
+  private static Grouping createBuiltIn(String fields) {
+    return new Grouping(fields, DeclaredFields.NONE);
   }
 
   private static String formatHour(long epochHour) {

@@ -25,6 +25,10 @@ import java.util.Map;
   @JsonSubTypes.Type(value = HistoryEntry.Counters.class, name = "counters"),
   @JsonSubTypes.Type(value = HistoryEntry.Corruption.class, name = "corruption"),
   @JsonSubTypes.Type(value = HistoryEntry.BackupVerification.class, name = "backup_verification"),
+  @JsonSubTypes.Type(value = HistoryEntry.Operation.class, name = "operation"),
+  @JsonSubTypes.Type(value = HistoryEntry.Outage.class, name = "outage"),
+  @JsonSubTypes.Type(value = HistoryEntry.SqlRead.class, name = "sql_read"),
+  @JsonSubTypes.Type(value = HistoryEntry.Isolation.class, name = "isolation"),
   @JsonSubTypes.Type(value = HistoryEntry.End.class, name = "end"),
 })
 public sealed interface HistoryEntry {
@@ -52,6 +56,9 @@ public sealed interface HistoryEntry {
 
   /** A fault, the recovery from one, or an operator's command. */
   record Action(long timeMs, String name, String detail) implements HistoryEntry {}
+
+  /** The start of the final reads of nodes, one replica of each shard. They can start again. */
+  record Isolation(List<String> nodes) implements HistoryEntry {}
 
   /** The final sum of {@code adrollup_stored_events} over nodes, one replica of each shard. */
   record ReplicaCount(List<String> nodes, long storedEventCount) implements HistoryEntry {}
@@ -91,6 +98,26 @@ public sealed interface HistoryEntry {
 
   /** The outcome of {@code adrollup backup verify}, which also reads the archived rows. */
   record BackupVerification(boolean passed, String output) implements HistoryEntry {}
+
+  /** An SQL statement, whose result the client has converted into the report of read. */
+  record SqlRead(Read read) implements HistoryEntry {}
+
+  /**
+   * A request that was sent to node at timeMs. A successful response has no body here.
+   *
+   * @param keys the ids of the documents that the response confirmed or listed
+   */
+  record Operation(
+      OperationKind kind, String node, long timeMs, Response response, List<String> keys)
+      implements HistoryEntry {}
+
+  /**
+   * A period during all of which nodes were lost. It can stand anywhere in the history.
+   *
+   * @param isCutOff whether nodes ran and clients reached them, but no other node did
+   */
+  record Outage(String name, long fromMs, long toMs, List<String> nodes, boolean isCutOff)
+      implements HistoryEntry {}
 
   /** The last entry, with the central nodes that the cluster then had. */
   record End(List<String> replicas) implements HistoryEntry {}

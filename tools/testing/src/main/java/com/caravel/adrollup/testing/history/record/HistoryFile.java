@@ -1,5 +1,6 @@
 package com.caravel.adrollup.testing.history.record;
 
+import java.util.List;
 import com.caravel.adrollup.model.Json;
 import java.io.BufferedReader;
 import java.io.Closeable;
@@ -55,6 +56,16 @@ public final class HistoryFile implements Closeable {
     long timeMs = System.currentTimeMillis();
     System.err.printf("%tT.%<tL %s: %s%n", timeMs, name, detail);
     appendEntry(new HistoryEntry.Action(timeMs, name, detail));
+  }
+
+  /** Appends an operation. Its keys count only if response is successful. */
+  public void appendOperation(
+      OperationKind kind, String node, long timeMs, Response response, List<String> keys)
+      throws IOException {
+    appendEntry(
+        response.isSuccessful()
+            ? new HistoryEntry.Operation(kind, node, timeMs, response.withBody(""), keys)
+            : new HistoryEntry.Operation(kind, node, timeMs, response, List.of()));
   }
 
   @Override

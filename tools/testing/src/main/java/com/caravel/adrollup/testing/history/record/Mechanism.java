@@ -19,6 +19,8 @@ public enum Mechanism {
   ONE_CORRUPT_REPLICA("corruptions detected on one replica"),
   THREE_CORRUPT_REPLICAS("corruptions detected on all three replicas"),
   CONSTANT_DAY_REPORT("reports of constant days compared with the recount during the load"),
+  DECLARED_REPORT("reports by a declared dimension compared with the recount during the load"),
+  SQL_QUERY("SQL statements checked"),
   EXPORT("exports checked"),
   STATEMENT_ADJUSTMENT("adjustments in statements");
 

@@ -29,6 +29,10 @@ public record Query(
   public static final long MIN_TIME_MS = Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
   public static final long MAX_TIME_MS = Instant.parse("2100-01-01T00:00:00Z").toEpochMilli();
 
+  /** The built-in metrics of every report. The first three count one type each. */
+  public static final List<String> METRICS =
+      List.of("impressions", "clicks", "conversions", "events", "cost_micros", "revenue_micros");
+
   /** Returns a query of all events. */
   public static Query selectAll(Grouping grouping, boolean rawSource, long minWatermarkMs) {
     return new Query(
@@ -94,11 +98,8 @@ public record Query(
   public String toRequestBody() {
     ObjectNode body = toSelection();
     grouping.getFieldNames().forEach(body.putArray("group_by")::add);
-    if (grouping == Grouping.DEAL) {
-      Stream.of(
-              "impressions", "clicks", "conversions", "cost_micros", "revenue_micros", "fee_micros")
-          .forEach(body.putArray("metrics")::add);
-    }
+    Stream.concat(METRICS.stream(), grouping.declaredFields().listMetrics().stream())
+        .forEach(body.putArray("metrics")::add);
     if (rawSource) {
       body.put("source", "raw");
     }

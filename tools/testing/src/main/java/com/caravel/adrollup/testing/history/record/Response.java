@@ -20,6 +20,10 @@ public record Response(
     this(timeMs, status, retryAfter, body, false);
   }
 
+  public Response withBody(String newBody) {
+    return new Response(timeMs, status, retryAfter, newBody, http2);
+  }
+
   public boolean isSuccessful() {
     return status == 200;
   }

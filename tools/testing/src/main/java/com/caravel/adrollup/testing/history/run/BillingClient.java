@@ -1,33 +1,50 @@
 package com.caravel.adrollup.testing.history.run;
 
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
+import com.caravel.adrollup.testing.history.record.OperationKind;
 import com.caravel.adrollup.testing.history.record.Response;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.time.LocalDate;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Bills the closed days in one chain of statements, oldest first. Thread-safe. */
+/**
+ * Bills the closed days in one chain of statements, oldest first. Thread-safe: concurrent callers
+ * compete for the same successor.
+ */
 final class BillingClient {
   private static final String REQUEST_KIND = "statement requests";
   private static final Pattern STATEMENT_ID = Pattern.compile("[0-9a-f]{64}");
+  private static final long HOUR_MS = Duration.ofHours(1).toMillis();
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+  private static final Duration HOURLY_STATEMENT_INTERVAL = Duration.ofSeconds(3);
+
+  /** The end of the chain, and the number of requests for its successor. */
+  private record ChainEnd(
+      @Nullable String statementId, long toMs, long confirmedTimeMs, AtomicInteger requestCount) {}
 
   private final TargetCluster cluster;
   private final RecordingClient client;
   private final HistoryFile history;
   private final ClosedDays days;
   private final Random random;
-  private final List<String> statementIds = new ArrayList<>();
-  private long billedUntilMs;
-  private boolean mayHaveUnknownStatement;
-  private List<ClusterFile.Node> pausedNodes = List.of();
+  private final List<String> statementIds = new CopyOnWriteArrayList<>();
+  private final AtomicReference<ChainEnd> chainEnd;
+  private volatile List<ClusterFile.Node> pausedNodes = List.of();
 
   BillingClient(
       TargetCluster cluster,
@@ -40,19 +57,33 @@ final class BillingClient {
     this.history = history;
     this.days = days;
     this.random = new Random(seed);
-    this.billedUntilMs = days.fromMs();
+    this.chainEnd = new AtomicReference<>(new ChainEnd(null, days.fromMs(), 0, new AtomicInteger()));
   }
 
   /** Tries to bill one more day. The last five are left for the end of the run. */
   synchronized void billNextDay() throws IOException, InterruptedException {
-    if (billedUntilMs < days.getStartMs(ClosedDays.DAY_COUNT - 5)) {
-      tryStatement(billedUntilMs + ClosedDays.DAY_MS);
+    ChainEnd end = getChainEnd();
+    if (end.toMs < days.getStartMs(ClosedDays.DAY_COUNT - 5)) {
+      tryStatement(drawNode(), end, end.toMs + ClosedDays.DAY_MS);
+    }
+  }
+
+  /** Bills one hour after another through nodes, while isActive. */
+  void billHours(List<ClusterFile.Node> nodes, BooleanSupplier isActive)
+      throws IOException, InterruptedException {
+    // A refused request is repeated at the same node, which may still compute the statement.
+    for (; isActive.getAsBoolean(); Thread.sleep(RETRY_INTERVAL)) {
+      ChainEnd end = getChainEnd();
+      if (System.currentTimeMillis() - end.confirmedTimeMs >= HOURLY_STATEMENT_INTERVAL.toMillis()
+          && end.toMs < days.getStartMs(ClosedDays.DAY_COUNT - 3)) {
+        tryStatement(nodes.get((int) (end.toMs / HOUR_MS % nodes.size())), end, end.toMs + HOUR_MS);
+      }
     }
   }
 
   /** Repeats the request for the next day until it succeeds. */
   synchronized void waitForNextStatement() throws IOException, InterruptedException {
-    createStatement(billedUntilMs + ClosedDays.DAY_MS);
+    billUntil(getChainEnd().toMs + ClosedDays.DAY_MS);
   }
 
   /** Works like {@link #waitForNextStatement}, on the nodes that are not paused until it ends. */
@@ -65,56 +96,61 @@ final class BillingClient {
 
   /** Bills all days but the last. */
   synchronized void billEarlierDays() throws IOException, InterruptedException {
-    // A failed request may have created the next day's statement.
-    waitForNextStatement();
-    createStatement(days.getStartMs(ClosedDays.DAY_COUNT - 1));
+    billUntil(days.getStartMs(ClosedDays.DAY_COUNT - 1));
   }
 
   /** Bills the last day and every adjustment, and then reads all statements again. */
   synchronized void finishChain() throws IOException, InterruptedException {
-    createStatement(days.getStartMs(ClosedDays.DAY_COUNT));
+    billUntil(days.getStartMs(ClosedDays.DAY_COUNT));
     for (String id : statementIds) {
-      Polling.waitUntil("statement " + id + " is read", () -> recordStatement(fetchStatement(id)));
+      Polling.waitUntil("statement " + id + " is read", () -> readStatement(id));
     }
   }
 
-  private void createStatement(long toMs) throws IOException, InterruptedException {
-    Polling.waitUntil("a statement is created", () -> tryStatement(toMs));
+  /** A failed request may have created a shorter statement, which the chain then continues. */
+  private void billUntil(long toMs) throws IOException, InterruptedException {
+    Polling.waitUntil(
+        "a statement is created",
+        () -> {
+          tryStatement(drawNode(), getChainEnd(), toMs);
+          return getChainEnd().toMs >= toMs;
+        });
   }
 
-  private boolean tryStatement(long toMs) throws IOException, InterruptedException {
+  private void tryStatement(ClusterFile.Node node, ChainEnd end, long toMs)
+      throws IOException, InterruptedException {
     ObjectNode request =
         Json.MAPPER
             .createObjectNode()
-            .put("from", formatDate(billedUntilMs))
-            .put("to", formatDate(toMs))
-            .put("previous", statementIds.isEmpty() ? null : statementIds.getLast())
+            .put("from", end.toMs)
+            .put("to", toMs)
+            .put("time_zone", "UTC")
+            .put("previous", end.statementId)
             .put("accept_repeats", true);
-    Response response = client.postJson(drawNode(), "/v1/statements", request.toString());
+    long timeMs = System.currentTimeMillis();
+    end.requestCount.incrementAndGet();
+    Response response = client.postJson(node, "/v1/statements", request.toString());
     Matcher existingId = STATEMENT_ID.matcher(response.body());
-    if (mayHaveUnknownStatement
+    if (end.requestCount.get() > 1
         && response.parseBody().path("code").asText().equals("statement_conflict")
         && existingId.find()) {
-      response = fetchStatement(existingId.group());
+      response = client.fetchPath(node, "/v1/statements/" + existingId.group());
     }
-    mayHaveUnknownStatement = !recordStatement(response);
+    JsonNode statement = response.parseBody();
+    String id = statement.path("id").asText();
+    history.appendOperation(OperationKind.STATEMENT, node.name(), timeMs, response, List.of(id));
     if (response.isSuccessful()) {
-      statementIds.add(response.parseBody().required("id").asText());
-      billedUntilMs = toMs;
+      history.appendEntry(new HistoryEntry.Statement(response));
+      long billedUntilMs = Instant.parse(statement.required("to").asText()).toEpochMilli();
+      if (chainEnd.compareAndSet(
+          end, new ChainEnd(id, billedUntilMs, response.timeMs(), new AtomicInteger()))) {
+        statementIds.add(id);
+      }
     }
-    return response.isSuccessful();
   }
 
-  private Response fetchStatement(String id) throws IOException, InterruptedException {
-    return client.fetchPath(drawNode(), "/v1/statements/" + id);
-  }
-
-  private ClusterFile.Node drawNode() throws IOException {
-    ClusterFile.Node node = cluster.drawCentralNode(random);
-    return TargetCluster.getNames(pausedNodes).contains(node.name()) ? drawNode() : node;
-  }
-
-  private boolean recordStatement(Response response) throws IOException {
+  private boolean readStatement(String id) throws IOException, InterruptedException {
+    Response response = client.fetchPath(drawNode(), "/v1/statements/" + id);
     if (client.recordIfFailed(REQUEST_KIND, response)) {
       return false;
     }
@@ -122,7 +158,12 @@ final class BillingClient {
     return true;
   }
 
-  private static String formatDate(long dayStartMs) {
-    return LocalDate.ofEpochDay(dayStartMs / ClosedDays.DAY_MS).toString();
+  private ChainEnd getChainEnd() {
+    return Objects.requireNonNull(chainEnd.get());
+  }
+
+  private ClusterFile.Node drawNode() throws IOException {
+    ClusterFile.Node node = cluster.drawCentralNode(random);
+    return TargetCluster.getNames(pausedNodes).contains(node.name()) ? drawNode() : node;
   }
 }

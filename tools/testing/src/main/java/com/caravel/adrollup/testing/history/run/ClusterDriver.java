@@ -62,9 +62,10 @@ final class ClusterDriver extends TargetCluster {
   }
 
   @Override
-  void endIsolation(List<ClusterFile.Node> running, RecordingClient client)
+  boolean endIsolation(List<ClusterFile.Node> running, RecordingClient client)
       throws IOException, InterruptedException {
     sendSignal("CONT", listCentralNodesExcept(running));
+    return true;
   }
 
   void startNodes(List<ClusterFile.Node> nodes) throws IOException {
@@ -73,6 +74,10 @@ final class ClusterDriver extends TargetCluster {
         cluster.startNodes(List.of(node.name()));
       }
     }
+  }
+
+  static void deleteData(ClusterFile.Node node) throws IOException, InterruptedException {
+    runProgram("find", node.dataDir(), "-mindepth", "1", "-delete");
   }
 
   /** Sends SIGKILL, and returns once the processes have ended. */

@@ -28,7 +28,7 @@ final class ConstantDayReads {
 
   void readReport() throws IOException, InterruptedException {
     Grouping grouping = drawElement(Grouping.BUILT_IN);
-    boolean isSmall = grouping == Grouping.HOUR || SMALL_GROUPINGS.contains(grouping);
+    boolean isSmall = grouping.equals(Grouping.HOUR) || SMALL_GROUPINGS.contains(grouping);
     sendQuery(
         createQuery(
             grouping,

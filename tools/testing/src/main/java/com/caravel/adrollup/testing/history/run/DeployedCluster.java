@@ -57,12 +57,9 @@ final class DeployedCluster extends TargetCluster {
   }
 
   @Override
-  void endIsolation(List<ClusterFile.Node> running, RecordingClient client)
+  boolean endIsolation(List<ClusterFile.Node> running, RecordingClient client)
       throws IOException, InterruptedException {
-    if (!isIsolated(running, client)) {
-      throw new IOException(
-          "Other central nodes were resumed during the final reads of " + getNames(running));
-    }
+    return isIsolated(running, client);
   }
 
   private boolean isIsolated(List<ClusterFile.Node> running, RecordingClient client)

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.testing.history.run;
 
+import com.caravel.adrollup.testing.history.record.Query;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.testing.history.record.Grouping;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -16,8 +17,7 @@ import java.util.Map;
 /** Sums the events of an exported Parquet file, so that it can be checked like a report. */
 final class ExportedFile {
   private static final List<String> TYPES = List.of("impression", "click", "conversion");
-  private static final List<String> METRICS =
-      List.of("impressions", "clicks", "conversions", "cost_micros", "revenue_micros");
+  private static final List<String> METRICS = Query.METRICS;
 
   private ExportedFile() {}
 
@@ -39,8 +39,12 @@ final class ExportedFile {
                 ? Long.toString(events.getLong(field))
                 : events.getString(field);
         long[] sums = sumsByKey.computeIfAbsent(key, _ -> new long[METRICS.size()]);
-        sums[TYPES.indexOf(events.getString("type"))]++;
-        for (int index = TYPES.size(); index < METRICS.size(); index++) {
+        int typeIndex = TYPES.indexOf(events.getString("type"));
+        if (typeIndex >= 0) {
+          sums[typeIndex]++;
+        }
+        sums[METRICS.indexOf("events")]++;
+        for (int index = METRICS.indexOf("events") + 1; index < METRICS.size(); index++) {
           sums[index] += events.getLong(METRICS.get(index));
         }
       }

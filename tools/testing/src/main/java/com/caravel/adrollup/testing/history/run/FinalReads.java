@@ -1,5 +1,6 @@
 package com.caravel.adrollup.testing.history.run;
 
+import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.testing.history.record.Grouping;
@@ -39,9 +40,11 @@ final class FinalReads {
   private final TargetCluster cluster;
   private final RecordingClient client;
   private final HistoryFile history;
+  private final DeclaredFields declaredFields;
   private final Random random;
 
-  FinalReads(TargetCluster cluster, RecordingClient client, HistoryFile history, long seed) {
+  FinalReads(TargetCluster cluster, RecordingClient client, HistoryFile history, DeclaredFields declaredFields, long seed) {
+    this.declaredFields = declaredFields;
     this.random = new Random(seed);
     this.cluster = cluster;
     this.client = client;
@@ -69,28 +72,9 @@ final class FinalReads {
       for (List<ClusterFile.Node> shard : shards) {
         running.add(shard.get(replicaIndex));
       }
-      cluster.beginIsolation(running, client);
-      try {
-        try (TaskGroup reads = new TaskGroup(MAX_CONCURRENT_READS)) {
-          for (ClusterFile.Node node : running) {
-            reads.startTask(() -> readReplica(node, minWatermarkMs));
-          }
-          for (var identities :
-              revisedIdentities.stream()
-                  .gather(Gatherers.windowFixed(IDENTITIES_PER_REQUEST))
-                  .toList()) {
-            reads.startTask(() -> readRevisions(running, identities, minWatermarkMs));
-          }
-        }
-        long storedEventCount = 0;
-        for (ClusterFile.Node node : running) {
-          storedEventCount += fetchStoredEventCount(node);
-        }
-        history.appendEntry(
-            new HistoryEntry.ReplicaCount(TargetCluster.getNames(running), storedEventCount));
-      } finally {
-        cluster.endIsolation(running, client);
-      }
+      Polling.waitUntil(
+          TargetCluster.getNames(running) + " are read in isolation",
+          () -> readReplicas(running, revisedIdentities, minWatermarkMs));
     }
     history.appendEntry(new HistoryEntry.End(TargetCluster.getNames(nodes)));
   }
@@ -107,22 +91,58 @@ final class FinalReads {
     return currentGroupCount >= cluster.directory.readTopology().groups().size();
   }
 
-  private void readReplica(ClusterFile.Node node, long minWatermarkMs)
+  /** Returns whether running were the only running central nodes throughout. */
+  private boolean readReplicas(
+      List<ClusterFile.Node> running,
+      List<Map<String, Object>> revisedIdentities,
+      long minWatermarkMs)
       throws IOException, InterruptedException {
-    history.appendAction("read one replica", node.name());
-    if (!cluster.directory.readTopology().schema().isEmpty()) {
-      for (boolean rawSource : new boolean[] {false, true}) {
-        readReport(node, Query.selectAll(Grouping.DEAL, rawSource, minWatermarkMs));
+    List<String> names = TargetCluster.getNames(running);
+    long storedEventCount = 0;
+    boolean wasIsolated;
+    cluster.beginIsolation(running, client);
+    try {
+      history.appendAction("read one replica of each shard", names.toString());
+      history.appendEntry(new HistoryEntry.Isolation(names));
+      try (TaskGroup reads = new TaskGroup(MAX_CONCURRENT_READS)) {
+        int queryCount = 0;
+        for (Query query : listQueries(minWatermarkMs)) {
+          ClusterFile.Node node = running.get(queryCount++ % running.size());
+          reads.startTask(() -> readReport(node, query));
+        }
+        for (var identities :
+            revisedIdentities.stream()
+                .gather(Gatherers.windowFixed(IDENTITIES_PER_REQUEST))
+                .toList()) {
+          reads.startTask(() -> readRevisions(running, identities, minWatermarkMs));
+        }
       }
+      for (ClusterFile.Node node : running) {
+        storedEventCount += fetchStoredEventCount(node);
+      }
+    } finally {
+      wasIsolated = cluster.endIsolation(running, client);
+    }
+    if (wasIsolated) {
+      history.appendEntry(new HistoryEntry.ReplicaCount(names, storedEventCount));
+    }
+    return wasIsolated;
+  }
+
+  private List<Query> listQueries(long minWatermarkMs) {
+    List<Query> queries = new ArrayList<>();
+    List<Grouping> groupings = new ArrayList<>(Grouping.SINGLE_FIELD);
+    groupings.addAll(declaredFields.listGroupings());
+    for (Grouping grouping : groupings) {
+      queries.add(Query.selectAll(grouping, false, minWatermarkMs));
+      queries.add(Query.selectAll(grouping, true, minWatermarkMs));
     }
     for (Grouping grouping : Grouping.SINGLE_FIELD) {
-      for (boolean rawSource : new boolean[] {false, true}) {
-        readReport(node, Query.selectAll(grouping, rawSource, minWatermarkMs));
-      }
       for (int count = 0; count < RANKINGS_PER_GROUPING; count++) {
-        readReport(node, Query.selectRanked(grouping, Ranking.drawRanking(random), minWatermarkMs));
+        queries.add(Query.selectRanked(grouping, Ranking.drawRanking(random), minWatermarkMs));
       }
     }
+    return queries;
   }
 
   private void readReport(ClusterFile.Node node, Query query)

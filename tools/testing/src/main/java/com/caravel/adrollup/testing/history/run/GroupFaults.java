@@ -94,7 +94,7 @@ final class GroupFaults {
       case EMPTY_DISK ->
           restartNodes(
               targets,
-              () -> TargetCluster.runProgram("find", node.dataDir(), "-mindepth", "1", "-delete"));
+              () -> ClusterDriver.deleteData(node));
       case CORRUPT_ONE, CORRUPT_ALL ->
           new FileCorruption(cluster, client, history, random).corruptFiles(targets);
       case OLD_DISK -> restoreOldDisk(node);

@@ -1,10 +1,10 @@
 package com.caravel.adrollup.testing.history.run;
 
+import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.testing.history.check.WriteIndex;
-import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
 import java.io.IOException;
@@ -71,12 +71,15 @@ public final class HistoryRun {
       throw new IllegalArgumentException("--deployed takes no options for 'adrollup local up'");
     }
     if (options.hasClosedDays()
-        && (options.deployed
-            || options.resume
+        && (options.resume
             || options.faultsDisabled
             || options.wholeShardFaults)) {
       throw new IllegalArgumentException(
-          "--closed-day-events excludes --deployed, --resume, --no-faults and --whole-shard-faults");
+          "--closed-day-events excludes --resume, --no-faults and --whole-shard-faults");
+    }
+    if (options.zoneFaults && (options.deployed || !options.hasClosedDays())) {
+      throw new IllegalArgumentException(
+          "--zone-faults needs --closed-day-events, and excludes --deployed");
     }
     for (Path path :
         options.deployed ? List.of(historyPath) : List.of(options.dataDirectory, historyPath)) {
@@ -113,8 +116,14 @@ public final class HistoryRun {
       ClosedDays days = ClosedDays.createAt(System.currentTimeMillis());
       var billing = new BillingClient(cluster, client, history, days, seeds.nextLong());
       if (options.hasClosedDays()) {
-        writes.loadClosedDays(days, options.closedDayEventCount);
+        writes.loadClosedDays(days, options.closedDayEventCount, options.backfillShare);
       }
+      var zoneClients = new ZoneClients(cluster, client, history);
+      boolean hasZoneClients = options.hasClosedDays() && cluster.hasZones() && (options.deployed || options.zoneFaults);
+      if (options.zoneFaults && !hasZoneClients) {
+        throw new IOException("--zone-faults needs a cluster with zones");
+      }
+      Thread.sleep(Math.max(0, options.startTime.toEpochMilli() - System.currentTimeMillis()));
       history.appendAction("load started", "every node is ready");
       AtomicBoolean active = new AtomicBoolean(true);
       // The warehouse needs its cursor before the load, or it would learn nothing from the feed.
@@ -124,6 +133,8 @@ public final class HistoryRun {
         load.startTask(() -> reads.sendQueries(options.queriesPerSecond, active::get));
         load.repeatTask(CLIENT_INTERVAL, active::get, warehouse::applyNextPage);
         load.repeatTask(CLIENT_INTERVAL, active::get, counters::sampleCounters);
+        load.repeatTask(REPORT_INTERVAL, active::get, reads::readSqlReport);
+        load.repeatTask(REPORT_INTERVAL, active::get, reads::readDeclaredDimension);
         if (options.hasClosedDays()) {
           var constantDays = new ConstantDayReads(cluster, client, days, seeds.nextLong());
           for (int index = 0; index < REPORT_CLIENT_COUNT; index++) {
@@ -132,11 +143,15 @@ public final class HistoryRun {
           load.repeatTask(CLIENT_INTERVAL, active::get, constantDays::readFullMerge);
           load.repeatTask(CLIENT_INTERVAL, active::get, constantDays::exportDay);
           load.repeatTask(CLIENT_INTERVAL, active::get, reads::exportRecentEvents);
+        }
+        if (hasZoneClients) {
+          zoneClients.startClients(load, active::get, reads, billing);
+        } else if (options.hasClosedDays()) {
           load.repeatTask(CLIENT_INTERVAL, active::get, billing::billNextDay);
         }
         try {
           runFaultsAndCommands(client, writes);
-          if (options.hasClosedDays() && cluster instanceof ClusterDriver driver) {
+          if (options.hasClosedDays() && !options.zoneFaults && cluster instanceof ClusterDriver driver) {
             // The random faults mostly have more nodes down than a statement tolerates.
             var faults = new GroupFaults(driver, client, history, options, options.seed);
             faults.runWithNodesDown(billing::waitForNextStatement);
@@ -157,10 +172,13 @@ public final class HistoryRun {
         writes.adjustClosedDays();
         billing.finishChain();
       }
+      if (hasZoneClients) {
+        zoneClients.readFinalLists();
+      }
       history.appendEntry(warehouse.finishCopy());
       counters.sampleCounters();
       history.appendEntry(counters.getCounters());
-      new FinalReads(cluster, client, history, seeds.nextLong())
+      new FinalReads(cluster, client, history, options.declaredFields, seeds.nextLong())
           .readAllReplicas(WriteIndex.readHistory(historyPath).listRevisedIdentities());
     }
   }
@@ -178,7 +196,9 @@ public final class HistoryRun {
       throws IOException, InterruptedException {
     AtomicBoolean active = new AtomicBoolean(true);
     try (TaskGroup tasks = new TaskGroup(Integer.MAX_VALUE)) {
-      if (!options.faultsDisabled && cluster instanceof ClusterDriver driver) {
+      if (options.zoneFaults && cluster instanceof ClusterDriver driver) {
+        tasks.startTask(new ZoneFaults(driver, client, history)::injectFaults);
+      } else if (!options.faultsDisabled && cluster instanceof ClusterDriver driver) {
         var faults = new GroupFaults(driver, client, history, options, seeds.nextLong());
         var schedule = new FaultSchedule(driver, faults, seeds.nextLong());
         tasks.startTask(() -> schedule.injectFaults(options.faultInterval, active::get));
@@ -191,7 +211,7 @@ public final class HistoryRun {
                 Polling.waitUntil("'" + command + "' succeeds", () -> tryCommand(command));
               });
         }
-        if (options.declaresFields) {
+        if (options.declaredFields != DeclaredFields.NONE) {
           tasks.startTask(() -> declareFields(writes));
         }
         Thread.sleep(options.duration);
@@ -204,9 +224,9 @@ public final class HistoryRun {
   private void declareFields(WriteLoad writes) throws IOException, InterruptedException {
     Thread.sleep(options.duration.dividedBy(4));
     Path file =
-        Files.writeString(cluster.directory.root().resolve("schema.json"), Block.SCHEMA_FILE);
+        Files.writeString(cluster.directory.root().resolve("schema.json"), options.declaredFields.formatSchema());
     Polling.waitUntil("the fields are declared", () -> tryCommand("schema apply " + file));
-    writes.useDeclaredFields();
+    writes.useDeclaredFields(options.declaredFields);
     Thread.sleep(options.duration.dividedBy(4));
   }
 

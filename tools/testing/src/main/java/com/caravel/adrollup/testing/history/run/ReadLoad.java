@@ -1,5 +1,6 @@
 package com.caravel.adrollup.testing.history.run;
 
+import java.util.Optional;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.Grouping;
@@ -26,6 +27,7 @@ import java.util.stream.IntStream;
 final class ReadLoad {
   private static final int MAX_REQUESTS_IN_FLIGHT = 512;
   private static final int MIN_CAMPAIGNS_PER_QUERY = 24;
+  private static final Duration CONTROL_READ_DELAY = Duration.ofMillis(10);
   private static final long MAX_AGE_MS = Duration.ofDays(2).toMillis();
 
   private final TargetCluster cluster;
@@ -66,6 +68,38 @@ final class ReadLoad {
     client.exportEvents(drawNode(), createAdvertiserQuery());
   }
 
+  /** Reads the events around a watermark with SQL. */
+  void readSqlReport() throws IOException, InterruptedException {
+    client.readSqlReport(drawNode(), createAdvertiserQuery());
+  }
+
+  /** Reads one campaign from before a watermark by a declared dimension, once there is one. */
+  void readDeclaredDimension() throws IOException, InterruptedException {
+    List<Grouping> groupings = writes.getDeclaredFields().listGroupings();
+    // A log-uniform age selects unflushed rows as well as those of serving tables.
+    long ageMs = (long) (1000 * Math.pow(200, random.nextDouble()));
+    Optional<Block> block = writes.findBlock(sampledWatermarkMs - ageMs);
+    if (!groupings.isEmpty() && block.isPresent()) {
+      sendQuery(
+          new Query(
+              groupings.get(random.nextInt(groupings.size())),
+              System.currentTimeMillis() - 2 * MAX_AGE_MS,
+              Query.MAX_TIME_MS,
+              random.nextBoolean() ? block.get().getAdvertiser() : null,
+              List.of(block.get().getCampaign()),
+              false,
+              false,
+              null,
+              null,
+              null));
+    }
+  }
+
+  /** Reads the events around a watermark from node. */
+  void readAdvertiserReport(ClusterFile.Node node) throws IOException, InterruptedException {
+    client.readReport(node, createAdvertiserQuery(), false);
+  }
+
   /** Reads the latest writes at their own positions or, one time in 8, at the whole cluster's. */
   private void readRecentWrites() throws IOException, InterruptedException {
     List<WriteLoad.SavedWrite> recent = writes.sampleRecentWrites();
@@ -92,7 +126,18 @@ final class ReadLoad {
             .map(part -> part.block().getCampaign())
             .distinct()
             .toList();
-    sendQuery(Query.selectAtPosition(campaigns, position));
+    ClusterFile.Node node = drawNode();
+    Query query = Query.selectAtPosition(campaigns, position);
+    try (TaskGroup control = new TaskGroup(1)) {
+      // Its watermarks prove that the node had to wait, even if they have passed the writes by the
+      // time of the other answer.
+      control.startTask(
+          () -> {
+            Thread.sleep(CONTROL_READ_DELAY);
+            readAdvertiserReport(node);
+          });
+      client.readReport(node, query, false);
+    }
   }
 
   private ClusterFile.Node drawNode() throws IOException {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.testing.history.run;
 
+import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.client.CertificateFiles;
 import com.caravel.adrollup.model.batch.BatchCodec;
@@ -74,7 +75,7 @@ final class RecordingClient implements AutoCloseable {
                 part -> part.variant().getRevision() > 0 || part.block().timeMs() < minLiveTimeMs);
     boolean columnar =
         prefersColumnar
-            && parts.stream().noneMatch(part -> part.block().hasDeclaredFields())
+            && parts.stream().allMatch(part -> part.block().declaredFields() == DeclaredFields.NONE)
             && parts.stream().mapToInt(Part::getEventCount).sum() <= MAX_COLUMNAR_ROWS;
     HttpRequest.Builder request =
         createRequest(node, "/v1/events", needsBackfillScope ? tokens.backfill() : tokens.ingest())
@@ -98,6 +99,18 @@ final class RecordingClient implements AutoCloseable {
     return response;
   }
 
+  /** Runs query as an SQL statement, and records the result as a report. */
+  void readSqlReport(ClusterFile.Node node, Query query) throws IOException, InterruptedException {
+    long timeMs = System.currentTimeMillis();
+    Response response = postJson(node, "/v1/sql", SqlReport.toRequestBody(query));
+    if (response.isSuccessful()) {
+      response = response.withBody(SqlReport.formatAsReport(response.parseBody()));
+    }
+    history.appendEntry(
+        new HistoryEntry.SqlRead(
+            new HistoryEntry.Read(timeMs, node.name(), false, query, response)));
+  }
+
   /** Exports the events that query selects, and records their sums by its grouping. */
   void exportEvents(ClusterFile.Node node, Query query) throws IOException, InterruptedException {
     long timeMs = System.currentTimeMillis();
@@ -113,13 +126,7 @@ final class RecordingClient implements AutoCloseable {
                       : HttpResponse.BodyHandlers.ofString().apply(info),
               READ_TIMEOUT);
       if (response.isSuccessful()) {
-        response =
-            new Response(
-                response.timeMs(),
-                200,
-                null,
-                ExportedFile.formatAsReport(file, query.grouping()),
-                response.http2());
+        response = response.withBody(ExportedFile.formatAsReport(file, query.grouping()));
       }
       history.appendEntry(
           new HistoryEntry.Export(

@@ -1,5 +1,10 @@
 package com.caravel.adrollup.testing.history.run;
 
+import java.util.Set;
+import java.util.EnumSet;
+import java.util.Collections;
+import com.caravel.adrollup.testing.history.record.DeclaredFields;
+import java.time.Instant;
 import com.caravel.adrollup.testing.history.record.Mechanism;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,7 +54,7 @@ public final class RunOptions {
               + " disk space. Default: none.")
   int maxFinalEventsPerSecond = Integer.MAX_VALUE;
 
-  @Option(names = "--query-rate", description = "Rounds of 3 or 4 queries per second. Default: 10.")
+  @Option(names = "--query-rate", description = "Rounds of 4 or 5 queries per second. Default: 10.")
   int queriesPerSecond = 10;
 
   @Option(
@@ -71,6 +76,23 @@ public final class RunOptions {
               + " ran. That needs about 4000000, two shards and a --duration of 90s. Default: 0.")
   int closedDayEventCount;
 
+  @Option(
+      names = "--backfill-share",
+      description = "With --closed-day-events, the backfills' share of the load. Default: 0.125.")
+  double backfillShare = 0.125;
+
+  @Option(
+      names = "--start",
+      description = "Time before which the load does not start, to align it with external faults.")
+  Instant startTime = Instant.EPOCH;
+
+  @Option(
+      names = "--zone-faults",
+      description =
+          "Instead of the random faults, cut off, pause, kill and destroy one zone after another."
+              + " It needs --closed-day-events, and --zones for 'adrollup local up'.")
+  boolean zoneFaults;
+
   @Option(names = "--no-faults", description = "Inject no faults, for use with external ones.")
   boolean faultsDisabled;
 
@@ -88,9 +110,13 @@ public final class RunOptions {
 
   @Option(
       names = "--declare-fields",
+      arity = "0..1",
+      fallbackValue = "NARROW",
+      paramLabel = "NARROW|WIDE",
       description =
-          "Declare a dimension and an amount after a quarter of --duration, and then send them.")
-  boolean declaresFields;
+          "Declare fields after a quarter of --duration, and then send them: a dimension and an"
+              + " amount, or 40 dimensions, 10 types and 8 amounts.")
+  DeclaredFields declaredFields = DeclaredFields.NONE;
 
   @Option(names = "--seed", description = "Seeds the events, queries and faults. Default: random.")
   long seed = new Random().nextLong();
@@ -105,15 +131,20 @@ public final class RunOptions {
   }
 
   List<Mechanism> listRequiredMechanisms() {
-    if (hasClosedDays()) {
-      return List.of(Mechanism.values());
-    }
-    List<Mechanism> mechanisms =
-        new ArrayList<>(
-            List.of(Mechanism.COLUMNAR_WRITE, Mechanism.HTTP2_WRITE, Mechanism.CHANGE_FEED));
-    if (!deployed) {
+    Set<Mechanism> mechanisms =
+        EnumSet.of(Mechanism.COLUMNAR_WRITE, Mechanism.HTTP2_WRITE, Mechanism.CHANGE_FEED, Mechanism.SQL_QUERY);
+    if (deployed || zoneFaults) {
+      if (hasClosedDays()) {
+        Collections.addAll(mechanisms, Mechanism.TABLE_SCAN, Mechanism.CONSTANT_DAY_REPORT, Mechanism.EXPORT, Mechanism.STATEMENT_ADJUSTMENT);
+      }
+    } else if (hasClosedDays()) {
+      mechanisms.addAll(EnumSet.complementOf(EnumSet.of(Mechanism.DECLARED_REPORT)));
+    } else {
       mechanisms.add(Mechanism.STRIPED_QUERY);
     }
-    return mechanisms;
+    if (declaredFields != DeclaredFields.NONE) {
+      mechanisms.add(Mechanism.DECLARED_REPORT);
+    }
+    return List.copyOf(mechanisms);
   }
 }

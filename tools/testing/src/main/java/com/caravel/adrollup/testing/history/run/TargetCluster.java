@@ -31,8 +31,8 @@ abstract sealed class TargetCluster permits ClusterDriver, DeployedCluster {
   abstract void beginIsolation(List<ClusterFile.Node> running, RecordingClient client)
       throws IOException, InterruptedException;
 
-  /** Ends the period that {@link #beginIsolation} began. */
-  abstract void endIsolation(List<ClusterFile.Node> running, RecordingClient client)
+  /** Ends the period that {@link #beginIsolation} began. Returns whether it lasted until now. */
+  abstract boolean endIsolation(List<ClusterFile.Node> running, RecordingClient client)
       throws IOException, InterruptedException;
 
   final List<String> listSites() throws IOException {
@@ -53,6 +53,10 @@ abstract sealed class TargetCluster permits ClusterDriver, DeployedCluster {
 
   List<ClusterFile.Node> listCentralNodes() throws IOException {
     return readClusterFile().getNodes(NodeRole.CENTRAL);
+  }
+
+  final boolean hasZones() throws IOException {
+    return listCentralNodes().stream().allMatch(node -> node.zone() != null);
   }
 
   final ClusterFile.Node drawCentralNode(Random random) throws IOException {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.testing.history.run;
 
+import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
@@ -59,8 +60,9 @@ final class WriteLoad {
   private final Queue<Part> retryQueue = new ArrayBlockingQueue<>(65_536);
 
   private @Nullable Backfill backfill;
+  private double backfillShare;
   private int nextBlockId;
-  private volatile boolean usesDeclaredFields;
+  private volatile DeclaredFields declaredFields = DeclaredFields.NONE;
 
   WriteLoad(RecordingClient client, List<ClusterFile.Node> siteNodes, int firstBlockId, long seed) {
     this.nextBlockId = firstBlockId;
@@ -75,8 +77,13 @@ final class WriteLoad {
   }
 
   /** Gives all later live blocks declared fields. Thread-safe. */
-  void useDeclaredFields() {
-    usesDeclaredFields = true;
+  void useDeclaredFields(DeclaredFields fields) {
+    declaredFields = fields;
+  }
+
+  /** Returns the fields that are declared so far. Thread-safe. */
+  DeclaredFields getDeclaredFields() {
+    return declaredFields;
   }
 
   /** Returns the id of the last block that was created by timeMs, or 0. Thread-safe. */
@@ -96,8 +103,9 @@ final class WriteLoad {
         .toList();
   }
 
-  /** Saves eventCount events of the constant days, and adds backfills to the later load. */
-  void loadClosedDays(ClosedDays days, int eventCount) throws IOException, InterruptedException {
+  /** Saves eventCount events of the constant days, and makes backfillShare of the later load backfills. */
+  void loadClosedDays(ClosedDays days, int eventCount, double backfillShare) throws IOException, InterruptedException {
+    this.backfillShare = backfillShare;
     backfill = new Backfill(days, random.nextLong());
     List<Part> originals = backfill.createConstantDays(eventCount, () -> nextBlockId++);
     sendUntilAcknowledged(originals, CONSTANT_BLOCKS_PER_REQUEST);
@@ -137,7 +145,7 @@ final class WriteLoad {
         TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
         List<Part> parts = takeRetries(blockCount * blockSize);
         for (int count = 0; count < blockCount; count++) {
-          if (backfill != null && random.nextInt(8) == 0) {
+          if (backfill != null && random.nextDouble() < backfillShare) {
             parts.addAll(backfill.createParts(nextBlockId++, sliceSize));
           } else {
             addBlockAndVariants(createBlock(sliceSize), parts);
@@ -188,7 +196,7 @@ final class WriteLoad {
             sliceSize,
             nowMs - timeStepMs,
             timeStepMs,
-            usesDeclaredFields);
+            declaredFields);
     blocks.add(block);
     blocksByTime.put(nowMs, block);
     return block;

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.testing.history.check;
 
+import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import static com.caravel.adrollup.testing.history.check.Findings.Violation.DIVERGED_WAREHOUSE;
 import static com.caravel.adrollup.testing.history.check.Findings.Violation.INVALID_RESPONSE;
 import static com.caravel.adrollup.testing.history.check.Findings.Violation.MISSING_EVENTS;
@@ -78,6 +79,12 @@ class ClosedDayChecksTest extends HistoryTestBase {
     addEvidence(
         new HistoryEntry.Export(createRead(Grouping.CREATIVE, 22, parseEvents(UNCHANGED, REVISED))),
         Mechanism.EXPORT);
+    addEvidence(
+        new HistoryEntry.SqlRead(createRead(Grouping.CREATIVE, 22, parseEvents(UNCHANGED, REVISED))),
+        Mechanism.SQL_QUERY);
+    addEvidence(
+        createRead(DeclaredFields.NARROW.listGroupings().getFirst(), 22, parseEvents(UNCHANGED, REVISED)),
+        Mechanism.DECLARED_REPORT);
     addEvidence(createWarehouse(UNCHANGED, REVISED), Mechanism.CHANGE_FEED);
     entries.add(createFirstStatement(ORIGINAL.selectSlices(~1)));
     addEvidence(createSecondStatement(FIRST_DAY, 1), Mechanism.STATEMENT_ADJUSTMENT);
@@ -152,6 +159,12 @@ class ClosedDayChecksTest extends HistoryTestBase {
         new HistoryEntry.Export(
             createRead(Grouping.CREATIVE, 22, parseEvents(UNCHANGED, REVISED).subList(1, 35))));
     assertThat(findViolations()).contains(MISSING_EVENTS);
+  }
+
+  @Test
+  void rejectsSqlResultThatLacksEvents() throws IOException {
+    entries.add(new HistoryEntry.SqlRead(createRead(Grouping.CREATIVE, 22, parseEvents(UNCHANGED))));
+    assertThat(findViolations()).contains(Findings.Violation.MISSING_EVENTS);
   }
 
   @Test

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.FieldSource;
 
 /** Adds one defect at a time to the writes and reports of a correct history. */
 class HistoryCheckerTest extends HistoryTestBase {
@@ -68,6 +68,30 @@ class HistoryCheckerTest extends HistoryTestBase {
       throws IOException {
     addPositionRead(new LogPosition("p", List.of(writeId), START_MS + requestOffsetMs), List.of());
     assertThat(findViolations().contains(MISSING_EVENTS)).isEqualTo(!valid);
+  }
+
+  /** The read at the position is sent at 12.0 s, and its own watermark has passed the write. */
+  @ParameterizedTest
+  @CsvSource({"12010,11,1", "12010,12,0", "11990,11,0"})
+  void countsPositionRowIfALaterRequestLackedTheWrite(
+      long controlOffsetMs, int controlWatermarkSecond, int expectedCount) throws IOException {
+    entries.removeIf(
+        entry -> entry instanceof HistoryEntry.Read read && read.query().position() != null);
+    String control = formatAnswer(Grouping.CREATIVE, controlWatermarkSecond, parseEvents(ORIGINAL));
+    entries.add(
+        new HistoryEntry.Read(
+            START_MS + controlOffsetMs,
+            "central-1",
+            false,
+            Query.selectAll(Grouping.CREATIVE, false, START_MS),
+            new Response(START_MS + 12_020, 200, null, control)));
+    addRead(
+        12,
+        false,
+        Query.selectAtPosition(List.of(0), new LogPosition("p", List.of(10L), 0)),
+        formatAnswer(Grouping.CREATIVE, 12, parseEvents(ORIGINAL)));
+    assertThat(HistoryChecker.checkHistory(writeHistory()).getCount(HistoryChecker.POSITION_ROWS))
+        .isEqualTo(expectedCount);
   }
 
   @Test
@@ -248,9 +272,7 @@ class HistoryCheckerTest extends HistoryTestBase {
   }
 
   @ParameterizedTest
-  @EnumSource(
-      mode = EnumSource.Mode.EXCLUDE,
-      names = {"ADVERTISER_HOUR", "PUBLISHER_COUNTRY", "DEAL"})
+  @FieldSource("com.caravel.adrollup.testing.history.record.Grouping#SINGLE_FIELD")
   void rejectsEventInWrongGroupOfFinalRollup(Grouping grouping) throws IOException {
     List<JsonNode> events = parseEvents(UNCHANGED, REVISED);
     ((ObjectNode) events.getFirst()).put(grouping.getFieldNames().getFirst(), "0");

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.testing.history.check;
 
+import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.Grouping;
@@ -164,6 +165,9 @@ abstract class HistoryTestBase {
     for (String line : text.toString().lines().toList()) {
       ObjectNode event = (ObjectNode) Json.MAPPER.readTree(line);
       Instant time = Instant.ofEpochMilli(event.required("event_time").asLong());
+      for (Grouping grouping : DeclaredFields.WIDE.listGroupings()) {
+        event.putIfAbsent(grouping.fields(), event.textNode(grouping.startsWithInteger() ? "0" : ""));
+      }
       events.add(event.put("hour", time.truncatedTo(ChronoUnit.HOURS).toString()));
     }
     return events;
@@ -177,6 +181,11 @@ abstract class HistoryTestBase {
           rows.computeIfAbsent(
               grouping.parseKey(event),
               _ -> event.<ObjectNode>deepCopy().retain(grouping.getFieldNames()));
+      row.put("events", row.path("events").asLong() + 1);
+      for (String metric : grouping.declaredFields().listMetrics()) {
+        boolean counts = metric.equals(event.required("type").asText() + "_events");
+        row.put(metric, row.path(metric).asLong() + (counts ? 1 : event.path(metric).asLong()));
+      }
       for (String metric : List.of("impressions", "clicks", "conversions")) {
         boolean counts = metric.startsWith(event.required("type").asText());
         row.put(metric, row.path(metric).asLong() + (counts ? 1 : 0));
