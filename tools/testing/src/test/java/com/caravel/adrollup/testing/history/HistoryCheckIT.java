@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 class HistoryCheckIT {
   // The nodes restart too often for the optimizing compiler to recover its CPU time.
   private static final String C1_ONLY = "-XX:TieredStopAtLevel=1";
+
   @Test
   void keepsEveryPromiseUnderEveryKindOfFault(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)

@@ -1,11 +1,11 @@
 package com.caravel.adrollup.testing.history.check;
 
-import java.util.List;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**

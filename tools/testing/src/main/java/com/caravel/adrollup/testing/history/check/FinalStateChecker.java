@@ -1,12 +1,12 @@
 package com.caravel.adrollup.testing.history.check;
 
-import com.caravel.adrollup.testing.history.record.DeclaredFields;
-import java.util.HashMap;
 import com.caravel.adrollup.testing.history.check.Findings.Violation;
+import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import com.caravel.adrollup.testing.history.record.Grouping;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.Mechanism;
 import com.caravel.adrollup.testing.history.record.Ranking;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

@@ -7,18 +7,18 @@ import com.caravel.adrollup.testing.history.record.HistoryEntry.Outage;
 import com.caravel.adrollup.testing.history.record.OperationKind;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
  * Checks that reports and billing continue outside a lost zone, and that nothing that needs a
- * quorum succeeds inside one that is cut off. A pause is the time between two successes.
+ * quorum succeeds inside one that is cut off. A pause is a time without a success.
  */
 final class OutageChecker {
   private static final long MAX_REPORT_PAUSE_MS = 10_000;
@@ -54,6 +54,7 @@ final class OutageChecker {
   }
 
   void checkOutages() {
+    WRITE_KINDS.forEach(this::countLongestPause);
     for (Outage outage : outages) {
       checkReports(outage, "reports", answerTimesByNode);
       if (answerTimesByNode.keySet().containsAll(outage.nodes())) {
@@ -72,22 +73,18 @@ final class OutageChecker {
     listOverlappingOutages(outage).forEach(other -> other.nodes().forEach(nodes::remove));
     long pauseMs =
         nodes.stream()
-            .mapToLong(node -> findLongestPause(outage, timesByNode.getOrDefault(node, List.of())))
+            .mapToLong(
+                node ->
+                    findLongestPause(
+                        outage.fromMs(), outage.toMs(), timesByNode.getOrDefault(node, List.of())))
             .max()
-            .orElse(Long.MAX_VALUE);
+            .orElse(outage.toMs() - outage.fromMs());
     checkPause(outage, subject, pauseMs, MAX_REPORT_PAUSE_MS);
   }
 
   /** The time during which a second outage leaves no quorum is not a pause. */
   private void checkWrites(Outage outage, OperationKind kind) {
-    Set<String> confirmedKeys = new HashSet<>();
-    List<Long> timesMs = new ArrayList<>();
-    for (Operation operation : operations) {
-      // A repeated request returns an existing statement, which is no progress.
-      if (operation.kind() == kind && confirmedKeys.addAll(operation.keys())) {
-        timesMs.add(operation.response().timeMs());
-      }
-    }
+    List<Long> timesMs = listConfirmationTimes(kind);
     for (Outage other : listOverlappingOutages(outage)) {
       if (!other.equals(outage)) {
         long endMs = Math.min(outage.toMs(), other.toMs());
@@ -96,7 +93,33 @@ final class OutageChecker {
         }
       }
     }
-    checkPause(outage, kind.name(), findLongestPause(outage, timesMs), MAX_OPERATION_PAUSE_MS);
+    checkPause(
+        outage,
+        kind.name(),
+        findLongestPause(outage.fromMs(), outage.toMs(), timesMs),
+        MAX_OPERATION_PAUSE_MS);
+  }
+
+  private List<Long> listConfirmationTimes(OperationKind kind) {
+    Set<String> confirmedKeys = new HashSet<>();
+    List<Long> timesMs = new ArrayList<>();
+    for (Operation operation : operations) {
+      // A repeated request returns an existing statement, which is no progress.
+      if (operation.kind() == kind && confirmedKeys.addAll(operation.keys())) {
+        timesMs.add(operation.response().timeMs());
+      }
+    }
+    return timesMs;
+  }
+
+  /** No promise limits these pauses, which include the times in which a zone rejoins. */
+  private void countLongestPause(OperationKind kind) {
+    List<Long> timesMs = listConfirmationTimes(kind);
+    if (!outages.isEmpty() && !timesMs.isEmpty()) {
+      findings.addCount(
+          "longest pause at any time of %s, ms".formatted(kind),
+          findLongestPause(Collections.min(timesMs), Collections.max(timesMs), timesMs));
+    }
   }
 
   private void checkCutOffZone(Outage outage) {
@@ -128,29 +151,19 @@ final class OutageChecker {
         .toList();
   }
 
-  /** Returns the longest pause that overlaps outage, or Long.MAX_VALUE if one has no bound. */
-  private static long findLongestPause(Outage outage, Collection<Long> successTimesMs) {
-    NavigableSet<Long> timesMs = new TreeSet<>(successTimesMs);
-    Long previousMs = timesMs.floor(outage.fromMs());
-    Long lastMs = timesMs.ceiling(outage.toMs());
-    if (previousMs == null || lastMs == null) {
-      return Long.MAX_VALUE;
-    }
+  /** Returns the longest time in [fromMs, toMs] without one of successTimesMs. */
+  private static long findLongestPause(long fromMs, long toMs, Collection<Long> successTimesMs) {
+    long previousMs = fromMs;
     long longestMs = 0;
-    for (long timeMs : timesMs.subSet(previousMs, false, lastMs, true)) {
+    for (long timeMs : new TreeSet<>(successTimesMs).subSet(fromMs, toMs)) {
       longestMs = Math.max(longestMs, timeMs - previousMs);
       previousMs = timeMs;
     }
-    return longestMs;
+    return Math.max(longestMs, toMs - previousMs);
   }
 
   private void checkPause(Outage outage, String subject, long pauseMs, long maxPauseMs) {
     String description = "longest pause during '%s' of %s".formatted(outage.name(), subject);
-    if (pauseMs == Long.MAX_VALUE) {
-      findings.addViolation(
-          Violation.LONG_PAUSE, description + " has no success before or after it");
-      return;
-    }
     findings.addCount(description + ", ms", pauseMs);
     if (pauseMs > maxPauseMs) {
       findings.addViolation(

@@ -141,8 +141,7 @@ final class RowChecker {
       decodedCount += count;
       originalCost -= count * variant.getCostOffset();
     }
-    Sums asOriginals =
-        row.withAmounts(originalCost, decodedCount * Variant.ORIGINAL.getRevenue());
+    Sums asOriginals = row.withAmounts(originalCost, decodedCount * Variant.ORIGINAL.getRevenue());
     // At either limit the count determines the set of events, and so every sum. Between the limits
     // some shards have folded a write and others have not.
     boolean exact = eventCount == minCount || eventCount == maxCount;

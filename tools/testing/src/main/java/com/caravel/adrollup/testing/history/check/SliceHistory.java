@@ -1,12 +1,12 @@
 package com.caravel.adrollup.testing.history.check;
 
-import java.util.Map;
 import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.Variant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -173,7 +173,8 @@ final class SliceHistory {
     if (originalSums == null) {
       Sums sums = Sums.ZERO;
       for (int offset = 0; offset < block.sliceSize(); offset++) {
-        sums = sums.plus(Sums.ofEvent(block, index * block.sliceSize() + offset, Variant.ORIGINAL, 0));
+        sums =
+            sums.plus(Sums.ofEvent(block, index * block.sliceSize() + offset, Variant.ORIGINAL, 0));
       }
       originalSums = sums;
     }

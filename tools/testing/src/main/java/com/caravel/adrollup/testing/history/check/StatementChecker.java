@@ -1,16 +1,16 @@
 package com.caravel.adrollup.testing.history.check;
 
-import java.util.Set;
-import java.util.HashSet;
 import com.caravel.adrollup.testing.history.check.Findings.Violation;
 import com.caravel.adrollup.testing.history.record.Grouping;
 import com.caravel.adrollup.testing.history.record.Mechanism;
 import com.caravel.adrollup.testing.history.record.Query;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Checks that no statement changes, and that the rows and adjustments of each period add up to its
@@ -47,8 +47,10 @@ final class StatementChecker {
 
   /** Checks the chain, which must have all of listedIds. */
   void checkChain(Set<String> listedIds) {
-    for (String listedId : listedIds.stream().filter(id -> !statementsById.containsKey(id)).toList()) {
-      findings.addViolation(Violation.WRONG_STATEMENT, "statement " + listedId + " is not in the chain");
+    for (String listedId :
+        listedIds.stream().filter(id -> !statementsById.containsKey(id)).toList()) {
+      findings.addViolation(
+          Violation.WRONG_STATEMENT, "statement " + listedId + " is not in the chain");
     }
     statementsById.forEach(
         (id, statement) -> {

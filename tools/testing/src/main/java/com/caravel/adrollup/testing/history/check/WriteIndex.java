@@ -1,7 +1,5 @@
 package com.caravel.adrollup.testing.history.check;
 
-import java.util.HashMap;
-import java.util.stream.Stream;
 import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
@@ -12,12 +10,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The writes of a history, by block and slice. */
 public final class WriteIndex {
@@ -33,7 +33,10 @@ public final class WriteIndex {
     WriteIndex index = new WriteIndex();
     HistoryFile.readEntries(historyPath, index::addEntry);
     for (List<SliceHistory> slices : index.getBlocks()) {
-      index.blocksByAdvertiser.computeIfAbsent(slices.getFirst().block.getAdvertiser(), _ -> new ArrayList<>()).add(slices);
+      index
+          .blocksByAdvertiser
+          .computeIfAbsent(slices.getFirst().block.getAdvertiser(), _ -> new ArrayList<>())
+          .add(slices);
     }
     return index;
   }
@@ -95,7 +98,8 @@ public final class WriteIndex {
       candidates =
           query.campaigns().stream()
               .map(campaign -> campaign * Block.BLOCKS_PER_CAMPAIGN)
-              .flatMap(id -> slicesByBlock.subMap(id, id + Block.BLOCKS_PER_CAMPAIGN).values().stream());
+              .flatMap(
+                  id -> slicesByBlock.subMap(id, id + Block.BLOCKS_PER_CAMPAIGN).values().stream());
     } else if (query.advertiser() != null) {
       candidates = blocksByAdvertiser.getOrDefault(query.advertiser(), List.of()).stream();
     } else {

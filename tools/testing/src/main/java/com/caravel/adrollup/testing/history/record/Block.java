@@ -45,7 +45,9 @@ public record Block(
     return timeMs - slice * timeStepMs;
   }
 
-  /** Returns 0 for an impression, 1 for a click, 2 for a conversion, and more for a declared type. */
+  /**
+   * Returns 0 for an impression, 1 for a click, 2 for a conversion, and more for a declared type.
+   */
   public int getTypeIndex(int eventIndex) {
     int declaredIndex = declaredFields.findTypeIndex(hashEvent(eventIndex));
     if (declaredIndex >= 0) {
@@ -157,7 +159,9 @@ public record Block(
 
   private String getTypeName(int eventIndex) {
     int index = getTypeIndex(eventIndex);
-    return index < TYPES.size() ? TYPES.get(index) : DeclaredFields.getTypeName(index - TYPES.size());
+    return index < TYPES.size()
+        ? TYPES.get(index)
+        : DeclaredFields.getTypeName(index - TYPES.size());
   }
 
   private static long getPlacement(int publisher, long hash) {

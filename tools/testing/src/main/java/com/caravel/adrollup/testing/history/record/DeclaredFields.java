@@ -42,14 +42,19 @@ public enum DeclaredFields {
           .put("metric", getTypeName(index) + "_events");
     }
     for (int index = 0; index < amountCount; index++) {
-      schema.withObjectProperty("amounts").putObject("amount_" + index).put("money", index % 2 == 0);
+      schema
+          .withObjectProperty("amounts")
+          .putObject("amount_" + index)
+          .put("money", index % 2 == 0);
     }
     return schema.toString();
   }
 
   /** Returns one grouping for each dimension. */
   public List<Grouping> listGroupings() {
-    return IntStream.range(0, dimensionCount).mapToObj(index -> new Grouping(getDimensionName(index), this)).toList();
+    return IntStream.range(0, dimensionCount)
+        .mapToObj(index -> new Grouping(getDimensionName(index), this))
+        .toList();
   }
 
   /** Returns the amounts, and then the counts of the types. */
@@ -75,7 +80,9 @@ public enum DeclaredFields {
     return typeCount > 0 && (hash >> 45) % 10 == 0 ? (int) ((hash >> 50) % typeCount) : -1;
   }
 
-  /** Returns an event's value of a dimension, or 0 if it has none. Every third differs by variant. */
+  /**
+   * Returns an event's value of a dimension, or 0 if it has none. Every third differs by variant.
+   */
   long getValue(int index, long hash, Variant variant) {
     if (index >= dimensionCount) {
       return 0;

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.testing.history.record;
 
-import java.util.List;
 import com.caravel.adrollup.model.Json;
 import java.io.BufferedReader;
 import java.io.Closeable;
@@ -9,6 +8,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** An append-only file with one {@link HistoryEntry} per line, as JSON. Thread-safe. */

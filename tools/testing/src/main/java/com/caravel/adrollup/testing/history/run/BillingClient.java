@@ -1,7 +1,5 @@
 package com.caravel.adrollup.testing.history.run;
 
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
@@ -14,8 +12,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
@@ -57,7 +57,8 @@ final class BillingClient {
     this.history = history;
     this.days = days;
     this.random = new Random(seed);
-    this.chainEnd = new AtomicReference<>(new ChainEnd(null, days.fromMs(), 0, new AtomicInteger()));
+    this.chainEnd =
+        new AtomicReference<>(new ChainEnd(null, days.fromMs(), 0, new AtomicInteger()));
   }
 
   /** Tries to bill one more day. The last five are left for the end of the run. */

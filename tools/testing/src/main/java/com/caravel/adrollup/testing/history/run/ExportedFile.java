@@ -1,8 +1,8 @@
 package com.caravel.adrollup.testing.history.run;
 
-import com.caravel.adrollup.testing.history.record.Query;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.testing.history.record.Grouping;
+import com.caravel.adrollup.testing.history.record.Query;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hardwood.InputFile;

@@ -1,8 +1,8 @@
 package com.caravel.adrollup.testing.history.run;
 
-import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import com.caravel.adrollup.testing.history.record.Grouping;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
@@ -43,7 +43,12 @@ final class FinalReads {
   private final DeclaredFields declaredFields;
   private final Random random;
 
-  FinalReads(TargetCluster cluster, RecordingClient client, HistoryFile history, DeclaredFields declaredFields, long seed) {
+  FinalReads(
+      TargetCluster cluster,
+      RecordingClient client,
+      HistoryFile history,
+      DeclaredFields declaredFields,
+      long seed) {
     this.declaredFields = declaredFields;
     this.random = new Random(seed);
     this.cluster = cluster;

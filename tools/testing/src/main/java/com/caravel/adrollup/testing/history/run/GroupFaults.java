@@ -91,10 +91,7 @@ final class GroupFaults {
         sleepRandomly();
         cluster.sendSignal("CONT", targets);
       }
-      case EMPTY_DISK ->
-          restartNodes(
-              targets,
-              () -> ClusterDriver.deleteData(node));
+      case EMPTY_DISK -> restartNodes(targets, () -> ClusterDriver.deleteData(node));
       case CORRUPT_ONE, CORRUPT_ALL ->
           new FileCorruption(cluster, client, history, random).corruptFiles(targets);
       case OLD_DISK -> restoreOldDisk(node);

@@ -1,10 +1,10 @@
 package com.caravel.adrollup.testing.history.run;
 
-import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.testing.history.check.WriteIndex;
+import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
 import java.io.IOException;
@@ -71,9 +71,7 @@ public final class HistoryRun {
       throw new IllegalArgumentException("--deployed takes no options for 'adrollup local up'");
     }
     if (options.hasClosedDays()
-        && (options.resume
-            || options.faultsDisabled
-            || options.wholeShardFaults)) {
+        && (options.resume || options.faultsDisabled || options.wholeShardFaults)) {
       throw new IllegalArgumentException(
           "--closed-day-events excludes --resume, --no-faults and --whole-shard-faults");
     }
@@ -119,7 +117,8 @@ public final class HistoryRun {
         writes.loadClosedDays(days, options.closedDayEventCount, options.backfillShare);
       }
       var zoneClients = new ZoneClients(cluster, client, history);
-      boolean hasZoneClients = options.hasClosedDays() && cluster.hasZones() && (options.deployed || options.zoneFaults);
+      boolean hasZoneClients =
+          options.hasClosedDays() && cluster.hasZones() && (options.deployed || options.zoneFaults);
       if (options.zoneFaults && !hasZoneClients) {
         throw new IOException("--zone-faults needs a cluster with zones");
       }
@@ -151,7 +150,9 @@ public final class HistoryRun {
         }
         try {
           runFaultsAndCommands(client, writes);
-          if (options.hasClosedDays() && !options.zoneFaults && cluster instanceof ClusterDriver driver) {
+          if (options.hasClosedDays()
+              && !options.zoneFaults
+              && cluster instanceof ClusterDriver driver) {
             // The random faults mostly have more nodes down than a statement tolerates.
             var faults = new GroupFaults(driver, client, history, options, options.seed);
             faults.runWithNodesDown(billing::waitForNextStatement);
@@ -224,7 +225,8 @@ public final class HistoryRun {
   private void declareFields(WriteLoad writes) throws IOException, InterruptedException {
     Thread.sleep(options.duration.dividedBy(4));
     Path file =
-        Files.writeString(cluster.directory.root().resolve("schema.json"), options.declaredFields.formatSchema());
+        Files.writeString(
+            cluster.directory.root().resolve("schema.json"), options.declaredFields.formatSchema());
     Polling.waitUntil("the fields are declared", () -> tryCommand("schema apply " + file));
     writes.useDeclaredFields(options.declaredFields);
     Thread.sleep(options.duration.dividedBy(4));

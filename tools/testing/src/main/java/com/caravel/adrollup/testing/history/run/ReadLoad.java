@@ -1,6 +1,5 @@
 package com.caravel.adrollup.testing.history.run;
 
-import java.util.Optional;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.Grouping;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;

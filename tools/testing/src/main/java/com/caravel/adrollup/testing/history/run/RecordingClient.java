@@ -1,11 +1,11 @@
 package com.caravel.adrollup.testing.history.run;
 
-import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.client.CertificateFiles;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.BatchCompression;
 import com.caravel.adrollup.model.batch.EventBatchBuilder;
+import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
 import com.caravel.adrollup.testing.history.record.Part;

@@ -1,16 +1,16 @@
 package com.caravel.adrollup.testing.history.run;
 
-import java.util.Set;
-import java.util.EnumSet;
-import java.util.Collections;
 import com.caravel.adrollup.testing.history.record.DeclaredFields;
-import java.time.Instant;
 import com.caravel.adrollup.testing.history.record.Mechanism;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -132,10 +132,19 @@ public final class RunOptions {
 
   List<Mechanism> listRequiredMechanisms() {
     Set<Mechanism> mechanisms =
-        EnumSet.of(Mechanism.COLUMNAR_WRITE, Mechanism.HTTP2_WRITE, Mechanism.CHANGE_FEED, Mechanism.SQL_QUERY);
+        EnumSet.of(
+            Mechanism.COLUMNAR_WRITE,
+            Mechanism.HTTP2_WRITE,
+            Mechanism.CHANGE_FEED,
+            Mechanism.SQL_QUERY);
     if (deployed || zoneFaults) {
       if (hasClosedDays()) {
-        Collections.addAll(mechanisms, Mechanism.TABLE_SCAN, Mechanism.CONSTANT_DAY_REPORT, Mechanism.EXPORT, Mechanism.STATEMENT_ADJUSTMENT);
+        Collections.addAll(
+            mechanisms,
+            Mechanism.TABLE_SCAN,
+            Mechanism.CONSTANT_DAY_REPORT,
+            Mechanism.EXPORT,
+            Mechanism.STATEMENT_ADJUSTMENT);
       }
     } else if (hasClosedDays()) {
       mechanisms.addAll(EnumSet.complementOf(EnumSet.of(Mechanism.DECLARED_REPORT)));

@@ -16,7 +16,9 @@ final class SqlReport {
   static String toRequestBody(Query query) {
     StringBuilder sql = new StringBuilder("SELECT " + query.grouping().getFieldNames().getFirst());
     for (String metric : Query.METRICS) {
-      sql.append(", %s AS %s".formatted(metric.equals("events") ? "count(*)" : "sum(" + metric + ")", metric));
+      sql.append(
+          ", %s AS %s"
+              .formatted(metric.equals("events") ? "count(*)" : "sum(" + metric + ")", metric));
     }
     sql.append(
         " FROM events WHERE event_time >= '%s' AND event_time < '%s'"

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Warehouse {
   private static final String REQUEST_KIND = "warehouse requests";
   private static final int MIN_PAGE_SIZE = 500;
+  private static final int MAX_PAGE_SIZE = 100_000;
 
   private final TargetCluster cluster;
   private final RecordingClient client;
@@ -41,18 +42,22 @@ final class Warehouse {
 
   /** Applies the next page of changes. Returns whether that succeeded and ended a listing. */
   boolean applyNextPage() throws IOException, InterruptedException {
-    return applyPage("");
+    return applyPage(
+        (int)
+            (MIN_PAGE_SIZE * Math.pow((double) MAX_PAGE_SIZE / MIN_PAGE_SIZE, random.nextDouble())),
+        "");
   }
 
   /** Returns the copy once it includes every acknowledged write. */
   HistoryEntry.WarehouseCopy finishCopy() throws IOException, InterruptedException {
-    Polling.waitUntil("the warehouse ends its listing", this::applyNextPage);
+    Polling.waitUntil("the warehouse ends its listing", () -> applyPage(MAX_PAGE_SIZE, ""));
     Polling.waitUntil(
         "the warehouse has the last write",
         () -> {
           Response position = client.fetchPath(cluster.drawCentralNode(random), "/v1/watermark");
           return !client.recordIfFailed(REQUEST_KIND, position)
               && applyPage(
+                  MAX_PAGE_SIZE,
                   "&min_watermark="
                       + URLEncoder.encode(
                           position.parseBody().required("min_watermark").asText(),
@@ -61,8 +66,7 @@ final class Warehouse {
     return new HistoryEntry.WarehouseCopy(changeCount, List.copyOf(rowsByKey.values()));
   }
 
-  private boolean applyPage(String parameters) throws IOException, InterruptedException {
-    int limit = (int) (MIN_PAGE_SIZE * Math.pow(200, random.nextDouble()));
+  private boolean applyPage(int limit, String parameters) throws IOException, InterruptedException {
     Response listing =
         client.fetchPath(
             cluster.drawCentralNode(random),

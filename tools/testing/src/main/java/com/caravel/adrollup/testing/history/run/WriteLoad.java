@@ -1,8 +1,8 @@
 package com.caravel.adrollup.testing.history.run;
 
-import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.testing.history.record.Block;
+import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.Part;
 import com.caravel.adrollup.testing.history.record.Variant;
@@ -103,8 +103,12 @@ final class WriteLoad {
         .toList();
   }
 
-  /** Saves eventCount events of the constant days, and makes backfillShare of the later load backfills. */
-  void loadClosedDays(ClosedDays days, int eventCount, double backfillShare) throws IOException, InterruptedException {
+  /**
+   * Saves eventCount events of the constant days, and makes backfillShare of the later load
+   * backfills.
+   */
+  void loadClosedDays(ClosedDays days, int eventCount, double backfillShare)
+      throws IOException, InterruptedException {
     this.backfillShare = backfillShare;
     backfill = new Backfill(days, random.nextLong());
     List<Part> originals = backfill.createConstantDays(eventCount, () -> nextBlockId++);

@@ -74,7 +74,8 @@ final class ZoneClients {
     String id = Long.toString(nextKey.getAndIncrement());
     String body = "{\"advertisers\": [{\"id\": %s, \"name\": \"name-%<s\"}]}".formatted(id);
     Response response = client.postJson(node, "/v1/catalog", body);
-    history.appendOperation(OperationKind.CATALOG_UPLOAD, node.name(), timeMs, response, List.of(id));
+    history.appendOperation(
+        OperationKind.CATALOG_UPLOAD, node.name(), timeMs, response, List.of(id));
   }
 
   private void openVoid(ClusterFile.Node node) throws IOException, InterruptedException {
@@ -96,7 +97,8 @@ final class ZoneClients {
 
   /** Returns whether all three lists were read. */
   private boolean listDocuments(ClusterFile.Node node) throws IOException, InterruptedException {
-    boolean hasStatements = readList(node, OperationKind.STATEMENT_LIST, "/v1/statements", "statements");
+    boolean hasStatements =
+        readList(node, OperationKind.STATEMENT_LIST, "/v1/statements", "statements");
     boolean hasCatalog = readList(node, OperationKind.CATALOG_LIST, "/v1/catalog", "advertisers");
     boolean hasVoids = readList(node, OperationKind.OPEN_VOID_LIST, "/v1/open-voids", "open_voids");
     return hasStatements && hasCatalog && hasVoids;
@@ -107,7 +109,12 @@ final class ZoneClients {
     long timeMs = System.currentTimeMillis();
     Response response = client.fetchPath(node, path);
     List<String> ids =
-        response.parseBody().path(field).valueStream().map(item -> item.required("id").asText()).toList();
+        response
+            .parseBody()
+            .path(field)
+            .valueStream()
+            .map(item -> item.required("id").asText())
+            .toList();
     history.appendOperation(kind, node.name(), timeMs, response, ids);
     return response.isSuccessful();
   }

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.testing.history.check;
 
-import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import static com.caravel.adrollup.testing.history.check.Findings.Violation.DIVERGED_WAREHOUSE;
 import static com.caravel.adrollup.testing.history.check.Findings.Violation.INVALID_RESPONSE;
 import static com.caravel.adrollup.testing.history.check.Findings.Violation.MISSING_EVENTS;
@@ -11,6 +10,7 @@ import static com.caravel.adrollup.testing.history.check.Findings.Violation.WRON
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import com.caravel.adrollup.testing.history.record.Grouping;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.Mechanism;
@@ -80,10 +80,12 @@ class ClosedDayChecksTest extends HistoryTestBase {
         new HistoryEntry.Export(createRead(Grouping.CREATIVE, 22, parseEvents(UNCHANGED, REVISED))),
         Mechanism.EXPORT);
     addEvidence(
-        new HistoryEntry.SqlRead(createRead(Grouping.CREATIVE, 22, parseEvents(UNCHANGED, REVISED))),
+        new HistoryEntry.SqlRead(
+            createRead(Grouping.CREATIVE, 22, parseEvents(UNCHANGED, REVISED))),
         Mechanism.SQL_QUERY);
     addEvidence(
-        createRead(DeclaredFields.NARROW.listGroupings().getFirst(), 22, parseEvents(UNCHANGED, REVISED)),
+        createRead(
+            DeclaredFields.NARROW.listGroupings().getFirst(), 22, parseEvents(UNCHANGED, REVISED)),
         Mechanism.DECLARED_REPORT);
     addEvidence(createWarehouse(UNCHANGED, REVISED), Mechanism.CHANGE_FEED);
     entries.add(createFirstStatement(ORIGINAL.selectSlices(~1)));
@@ -163,7 +165,8 @@ class ClosedDayChecksTest extends HistoryTestBase {
 
   @Test
   void rejectsSqlResultThatLacksEvents() throws IOException {
-    entries.add(new HistoryEntry.SqlRead(createRead(Grouping.CREATIVE, 22, parseEvents(UNCHANGED))));
+    entries.add(
+        new HistoryEntry.SqlRead(createRead(Grouping.CREATIVE, 22, parseEvents(UNCHANGED))));
     assertThat(findViolations()).contains(Findings.Violation.MISSING_EVENTS);
   }
 

@@ -76,7 +76,8 @@ class DeclaredFieldChecksTest extends HistoryTestBase {
     addFinalRead(grouping, false, events);
     assertThat(findViolations()).as("by %s", grouping).contains(DIVERGED_REPLICA);
     entries.removeLast();
-    addRead(13, false, Query.selectAll(grouping, false, START_MS), formatAnswer(grouping, 12, events));
+    addRead(
+        13, false, Query.selectAll(grouping, false, START_MS), formatAnswer(grouping, 12, events));
     assertThat(findViolations()).as("by %s during the load", grouping).contains(WRONG_SUMS);
     entries.removeLast();
   }

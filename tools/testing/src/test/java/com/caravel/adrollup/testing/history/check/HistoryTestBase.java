@@ -1,8 +1,8 @@
 package com.caravel.adrollup.testing.history.check;
 
-import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.testing.history.record.Block;
+import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import com.caravel.adrollup.testing.history.record.Grouping;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
@@ -166,7 +166,8 @@ abstract class HistoryTestBase {
       ObjectNode event = (ObjectNode) Json.MAPPER.readTree(line);
       Instant time = Instant.ofEpochMilli(event.required("event_time").asLong());
       for (Grouping grouping : DeclaredFields.WIDE.listGroupings()) {
-        event.putIfAbsent(grouping.fields(), event.textNode(grouping.startsWithInteger() ? "0" : ""));
+        event.putIfAbsent(
+            grouping.fields(), event.textNode(grouping.startsWithInteger() ? "0" : ""));
       }
       events.add(event.put("hour", time.truncatedTo(ChronoUnit.HOURS).toString()));
     }

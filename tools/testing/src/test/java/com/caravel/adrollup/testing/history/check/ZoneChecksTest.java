@@ -57,9 +57,10 @@ class ZoneChecksTest extends HistoryTestBase {
   @CsvSource({
     "z,120,130,true",
     "z,120,131,false",
-    "z,95,106,false",
-    "z,155,166,false",
-    "z,150,171,false",
+    "z,95,110,true",
+    "z,95,111,false",
+    "z,150,171,true",
+    "z,149,171,false",
     "x,100,160,true"
   })
   void limitsThePauseOfReportsAtEachSurvivingNode(String node, int from, int to, boolean valid)
