@@ -35,6 +35,13 @@ final class HostProcess implements AutoCloseable {
       return new Usage(seconds - start.seconds, differences, readBytes - start.readBytes);
     }
 
+    /** Returns the usage of two processes over the same time. */
+    Usage add(Usage other) {
+      Map<String, Double> sums = new TreeMap<>(cpuSecondsByThread);
+      other.cpuSecondsByThread.forEach((name, value) -> sums.merge(name, value, Double::sum));
+      return new Usage(seconds, sums, readBytes + other.readBytes);
+    }
+
     /** Leaves out the compilers, whose work ends in a long-running process. */
     double sumCpuSeconds() {
       return sumThreads(name -> !name.contains("Compiler"));
@@ -78,7 +85,7 @@ final class HostProcess implements AutoCloseable {
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", classPath, HostedNodes.class.getName()));
     command.addAll(arguments);
-    process = new ProcessBuilder(command).redirectError(logFile.toFile()).start();
+    process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.appendTo(logFile.toFile())).start();
     counters = Path.of("/proc", Long.toString(process.pid()));
     BufferedReader output = process.inputReader();
     for (String line = "-"; !line.isEmpty(); ) {

@@ -18,32 +18,39 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * Runs all nodes of a cluster in one JVM, where they share compiled code, until its input ends. It
+ * Runs every n-th node of a cluster in one JVM, where they share compiled code, until its input ends. It
  * also runs with the jars of release 0.3.0, so it may call only methods that those have.
  */
 final class HostedNodes {
   private HostedNodes() {}
 
-  /** Takes a directory, the number of shards, and settings as keys and values in turn. */
+  /**
+   * Takes the index of this process, the number of processes, a directory, the number of shards,
+   * and settings as keys and values in turn. The first process must start before the others.
+   */
   static void main(String[] arguments) throws IOException, InterruptedException {
     Logging.configureNode("", Level.WARN);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
-    Path root = Path.of(arguments[0]);
+    int processIndex = Integer.parseInt(arguments[0]);
+    int processCount = Integer.parseInt(arguments[1]);
+    Path root = Path.of(arguments[2]);
     LocalCluster cluster = new LocalCluster(root);
     ClusterDirectory directory = cluster.getDirectory();
     Map<String, String> settings = new HashMap<>();
-    for (int index = 2; index < arguments.length; index += 2) {
+    for (int index = 4; index < arguments.length; index += 2) {
       settings.put(arguments[index], arguments[index + 1]);
     }
-    if (directory.isInitialized()) {
-      cluster.openConfiguration().updateSettings(settings);
-    } else {
+    if (!directory.isInitialized()) {
       cluster
           .openConfiguration()
-          .initializeCluster(List.of("site"), Integer.parseInt(arguments[1]), settings, false);
+          .initializeCluster(List.of("site"), Integer.parseInt(arguments[3]), settings, false);
       cluster.openConfiguration().writeClusterFile();
+    } else if (processIndex == 0) {
+      cluster.openConfiguration().updateSettings(settings);
     }
-    for (NodeSpec node : directory.readTopology().nodes()) {
+    List<NodeSpec> nodes = directory.readTopology().nodes();
+    for (int index = processIndex; index < nodes.size(); index += processCount) {
+      NodeSpec node = nodes.get(index);
       // Without peer addresses, the nodes need no link proxy.
       Path dataDirectory = root.resolve("data").resolve(node.name());
       new ClusterInitializer(directory)

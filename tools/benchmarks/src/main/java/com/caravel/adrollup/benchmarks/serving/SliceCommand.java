@@ -39,6 +39,8 @@ public final class SliceCommand implements Callable<Integer> {
   private static final List<QueryClass> CLASSES = List.of(QueryClass.DASHBOARD, QueryClass.AD_HOC);
   private static final long FIRST_WARMUP_INDEX = -1_000_000;
   private static final int WARMUP_DIVISOR = 4;
+  private static final long FIRST_UNCACHED_INDEX = 1_000_000;
+  private static final int UNCACHED_DIVISOR = 8;
 
   /** Days are sealed after 30 flush intervals, and the sites' logs would take most of the disk. */
   private static final Map<String, String> COMMON_SETTINGS =
@@ -71,6 +73,12 @@ public final class SliceCommand implements Callable<Integer> {
           "Gives this many events to all advertisers, in place of production's density for one.")
   private @Nullable Long eventsPerDay;
 
+  @Option(names = "--rank", description = "Gives all events to the advertiser of this rank.")
+  private @Nullable Integer rank;
+
+  @Option(names = "--concurrency", description = "Queries at a time. Default: ${DEFAULT-VALUE}.")
+  private int concurrency = 1;
+
   @Option(names = "--shape", description = "${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
   private EventDays.Shape shape = EventDays.Shape.PLAIN;
 
@@ -91,12 +99,15 @@ public final class SliceCommand implements Callable<Integer> {
   @Option(names = "--set", description = "A cluster setting of this build.")
   private Map<String, String> settings = new TreeMap<>();
 
-  @Option(names = "--jvm-option", description = "For the nodes' JVM, such as -Xmx8g.")
+  @Option(names = "--processes", description = "JVMs for the nodes. Default: ${DEFAULT-VALUE}.")
+  private int processCount = 4;
+
+  @Option(names = "--jvm-option", description = "For each JVM of nodes, such as -Xmx8g.")
   private List<String> jvmOptions = new ArrayList<>();
 
   @Option(
       names = "--page-cache-mib",
-      description = "Occupies all of the machine's memory but this much during the reports.")
+      description = "Ends with further reports of this build, under a page cache of this size.")
   private @Nullable Long pageCacheMib;
 
   @Option(
@@ -129,16 +140,14 @@ public final class SliceCommand implements Callable<Integer> {
     System.out.printf(
         "%,d events in %d days, on %d shards%n", days.getEventCount(), dayCount, shardCount);
     Result expected = null;
-    if (release != null) {
-      Path file = directory.resolve("release.json");
-      expected =
-          Files.exists(file)
-              ? Json.MAPPER.readValue(file.toFile(), Result.class)
-              : measureBuild("release", release, days);
+    Path file = directory.resolve("release.json");
+    if (release != null && Files.exists(file)) {
+      expected = Json.MAPPER.readValue(file.toFile(), Result.class);
       printResult("release", expected);
+    } else if (release != null) {
+      expected = measureBuild("release", release, days);
     }
     Result actual = measureBuild("build", null, days);
-    printResult("build", actual);
     if (expected == null) {
       System.out.println("Answers were not checked");
       return 0;
@@ -166,7 +175,7 @@ public final class SliceCommand implements Callable<Integer> {
     days.shape = shape;
     days.sliceStep = sliceStep;
     days.seed = seed;
-    days.rank = eventsPerDay == null ? 0 : null;
+    days.rank = eventsPerDay == null ? Integer.valueOf(0) : rank;
     days.eventsPerDay =
         eventsPerDay != null
             ? eventsPerDay
@@ -200,10 +209,10 @@ public final class SliceCommand implements Callable<Integer> {
     allSettings.forEach((key, value) -> arguments.addAll(List.of(key, value)));
     List<String> options = Stream.concat(JVM_OPTIONS.stream(), jvmOptions.stream()).toList();
     Result result;
-    try (HostProcess host =
-            new HostProcess(home, options, arguments, directory.resolve(name + ".log"));
+    try (HostedCluster host =
+            new HostedCluster(home, processCount, options, arguments, directory.resolve(name + ".log"));
         ClusterClient client = new ClusterClient(ClusterFile.read(root))) {
-      SliceRun run = new SliceRun(host, client, days, days.createCatalog());
+      SliceRun run = new SliceRun(host, client, days, concurrency);
       if (!Files.exists(loadedFile)) {
         run.loadEvents();
         Files.createFile(loadedFile);
@@ -216,27 +225,36 @@ public final class SliceCommand implements Callable<Integer> {
               metrics.getSum("adrollup_store_bytes") / (double) days.getEventCount(),
               metrics.getSum("adrollup_serving_bytes") / (double) days.getEventCount(),
               host.readUsage().sumTableSeconds() * 1e6 / (double) days.getEventCount(),
-              runPhases(run));
+              runPhases(run, 0, queryCount));
+      Files.write(directory.resolve(name + ".json"), Json.toBytes(result));
+      printResult(name, result);
+      if (home == null && pageCacheMib != null) {
+        try (var _ = new MemoryBalloon(pageCacheMib << 20)) {
+          System.out.printf("With a page cache of %d MiB:%n", pageCacheMib);
+          runPhases(run, FIRST_UNCACHED_INDEX, Math.ceilDiv(queryCount, UNCACHED_DIVISOR))
+              .forEach(SliceCommand::printPhase);
+        }
+      }
     }
-    Files.write(directory.resolve(name + ".json"), Json.toBytes(result));
     if (home != null || !keepsData) {
       DataDirectories.deleteRecursively(root);
     }
     return result;
   }
 
-  private Map<QueryClass, SliceRun.Phase> runPhases(SliceRun run)
-      throws IOException, InterruptedException {
+  /** Runs {@code count} queries of each class from {@code firstIndex}, after a warm-up. */
+  private static Map<QueryClass, SliceRun.Phase> runPhases(
+      SliceRun run, long firstIndex, int count) throws IOException, InterruptedException {
     Map<QueryClass, SliceRun.Phase> phases = new TreeMap<>();
-    try (var _ = pageCacheMib == null ? null : new MemoryBalloon(pageCacheMib << 20)) {
-      HostProcess.Usage idle = run.measureIdleUsage();
-      for (QueryClass queryClass : CLASSES) {
-        var _ = run.runQueries(queryClass, FIRST_WARMUP_INDEX, queryCount / WARMUP_DIVISOR, idle);
-      }
-      idle = run.measureIdleUsage();
-      for (QueryClass queryClass : CLASSES) {
-        phases.put(queryClass, run.runQueries(queryClass, 0, queryCount, idle));
-      }
+    HostProcess.Usage idle = run.measureIdleUsage();
+    for (QueryClass queryClass : CLASSES) {
+      var _ =
+          run.runQueries(queryClass, FIRST_WARMUP_INDEX - firstIndex, count / WARMUP_DIVISOR, idle);
+    }
+    idle = run.measureIdleUsage();
+    for (QueryClass queryClass : CLASSES) {
+      phases.put(queryClass, run.runQueries(queryClass, firstIndex, count, idle));
+      System.err.printf("%tT ran %s%n", LocalTime.now(ZoneOffset.UTC), queryClass);
     }
     return phases;
   }
@@ -245,34 +263,25 @@ public final class SliceCommand implements Callable<Integer> {
     System.out.printf(
         "%s: bytes per event: stores %.1f, tables %.1f; CPU µs per event for tables: %.2f%n",
         name, result.storeBytes(), result.tableBytes(), result.tableCpuMicros());
-    result
-        .phases()
-        .forEach(
-            (queryClass, phase) -> {
-              double[] latenciesMs =
-                  phase.answers().stream()
-                      .mapToDouble(SliceRun.Answer::latencyMs)
-                      .sorted()
-                      .toArray();
-              System.out.printf(
-                  "  %-9s CPU ms: %.1f (report threads %.1f); latency ms: p50 %.1f, p99 %.0f, max %.0f; disk kB: %.0f; rows: tables %.0f, shards %.0f; failed: %d%n",
-                  queryClass,
-                  phase.cpuMs(),
-                  phase.reportThreadCpuMs(),
-                  latenciesMs[latenciesMs.length / 2],
-                  latenciesMs[latenciesMs.length * 99 / 100],
-                  latenciesMs[latenciesMs.length - 1],
-                  phase.readBytes() / 1e3,
-                  phase.answers().stream()
-                      .mapToLong(SliceRun.Answer::tableRowCount)
-                      .average()
-                      .orElseThrow(),
-                  phase.answers().stream()
-                      .mapToLong(SliceRun.Answer::shardRowCount)
-                      .average()
-                      .orElseThrow(),
-                  phase.answers().stream().filter(SliceCommand::isFailure).count());
-            });
+    result.phases().forEach(SliceCommand::printPhase);
+  }
+
+  private static void printPhase(QueryClass queryClass, SliceRun.Phase phase) {
+    List<SliceRun.Answer> answers = phase.answers();
+    double[] latenciesMs =
+        answers.stream().mapToDouble(SliceRun.Answer::latencyMs).sorted().toArray();
+    System.out.printf(
+        "  %-9s CPU ms: %.1f (report threads %.1f); latency ms: p50 %.1f, p99 %.0f, max %.0f; disk kB: %.0f; rows: tables %.0f, shards %.0f; failed: %d%n",
+        queryClass,
+        phase.cpuMs(),
+        phase.reportThreadCpuMs(),
+        latenciesMs[latenciesMs.length / 2],
+        latenciesMs[latenciesMs.length * 99 / 100],
+        latenciesMs[latenciesMs.length - 1],
+        phase.readBytes() / 1e3,
+        answers.stream().mapToLong(SliceRun.Answer::tableRowCount).average().orElseThrow(),
+        answers.stream().mapToLong(SliceRun.Answer::shardRowCount).average().orElseThrow(),
+        answers.stream().filter(SliceCommand::isFailure).count());
   }
 
   /**

@@ -20,13 +20,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
-/** Loads a slice into one build's cluster, and runs the query mix on it, one query at a time. */
+/** Loads a slice into one build's cluster, and runs the query mix on it. */
 final class SliceRun {
   private static final Duration TIMEOUT = Duration.ofHours(6);
   private static final Duration IDLE_DURATION = Duration.ofSeconds(10);
@@ -37,21 +36,23 @@ final class SliceRun {
 
   /** One report. {@code rowsHash} is that of its rows' JSON, or the error after a "!". */
   record Answer(
-      long index, double latencyMs, String rowsHash, long tableRowCount, long shardRowCount) {}
+      JsonNode request, double latencyMs, String rowsHash, long tableRowCount, long shardRowCount) {}
 
   /** The reports of one class. CPU times are per report, and without those of an idle cluster. */
   record Phase(List<Answer> answers, double cpuMs, double reportThreadCpuMs, double readBytes) {}
 
-  private final HostProcess host;
+  private final HostedCluster host;
   private final ClusterClient client;
   private final EventDays days;
   private final Catalog catalog;
+  private final int concurrency;
 
-  SliceRun(HostProcess host, ClusterClient client, EventDays days, Catalog catalog) {
+  SliceRun(HostedCluster host, ClusterClient client, EventDays days, int concurrency) {
     this.host = host;
     this.client = client;
     this.days = days;
-    this.catalog = catalog;
+    this.concurrency = concurrency;
+    catalog = days.createCatalog();
   }
 
   void loadEvents() throws IOException, InterruptedException {
@@ -107,21 +108,24 @@ final class SliceRun {
   Phase runQueries(QueryClass queryClass, long firstIndex, int count, HostProcess.Usage idle)
       throws IOException, InterruptedException {
     QueryGenerator generator = days.createQueries(catalog);
-    List<Answer> answers = new ArrayList<>();
+    Answer[] answers = new Answer[count];
     HostProcess.Usage start = host.readUsage();
-    for (long index = firstIndex; index < firstIndex + count; index++) {
-      answers.add(runQuery(index, generator.getQuery(index, queryClass).request()));
-    }
+    ClosedLoop.executeAll(
+        count,
+        concurrency,
+        offset ->
+            answers[(int) offset] =
+                runQuery(generator.getQuery(firstIndex + offset, queryClass).request()));
     HostProcess.Usage usage = host.readUsage().subtract(start);
     double idleFactor = usage.seconds() / idle.seconds();
     return new Phase(
-        answers,
+        List.of(answers),
         1e3 * (usage.sumCpuSeconds() - idleFactor * idle.sumCpuSeconds()) / count,
         1e3 * (usage.sumReportSeconds() - idleFactor * idle.sumReportSeconds()) / count,
         usage.readBytes() / count);
   }
 
-  private Answer runQuery(long index, JsonNode request) throws IOException, InterruptedException {
+  private Answer runQuery(JsonNode request) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     try {
       String text = client.executeQuery(request);
@@ -129,14 +133,14 @@ final class SliceRun {
       JsonNode answer = Json.MAPPER.readTree(text);
       JsonNode stats = answer.required("stats");
       return new Answer(
-          index,
+          request,
           latencyMs,
           Long.toHexString(
               Hashing.wyhashFinal4().hashCharsToLong(answer.required("rows").toString())),
           stats.path("serving_rows_scanned").asLong(),
           stats.path("raw_rows_scanned").asLong() + stats.path("rollup_rows_scanned").asLong());
     } catch (ApiException e) {
-      return new Answer(index, (System.nanoTime() - startNanos) / 1e6, "!" + e.getMessage(), 0, 0);
+      return new Answer(request, (System.nanoTime() - startNanos) / 1e6, "!" + e.getMessage(), 0, 0);
     }
   }
 }
