@@ -58,6 +58,20 @@ public final class Projection {
     return classesByCode;
   }
 
+  /**
+   * Returns an array that starts with the classes of the first {@code count} of {@code codes}. It
+   * is {@code codes} itself if each code is its own class, and else {@code target}.
+   */
+  public int[] findClasses(int[] codes, int count, int[] target) {
+    if (codesByClass.length == classesByCode.length) {
+      return codes;
+    }
+    for (int index = 0; index < count; index++) {
+      target[index] = classesByCode[codes[index]];
+    }
+    return target;
+  }
+
   /** Returns the code of a tuple of that class. */
   public int getCode(int classIndex) {
     return codesByClass[classIndex];

@@ -5,16 +5,20 @@ import com.caravel.adrollup.store.column.LittleEndian;
 import java.util.Arrays;
 
 /**
- * A non-descending map from the codes of one dictionary to those of another, in about a byte for
- * each. Immutable.
+ * A non-descending map from the codes of one dictionary to those of another. The identity takes no
+ * space, a map to a small dictionary two bytes for each code, and any other about one. Immutable.
  */
 public final class Translation {
   private static final int RUN_SHIFT = 5;
   private static final int OBJECT_BYTES = 160;
 
   private final int size;
+  private final boolean isIdentity;
 
-  /** The value of the first code of each run of codes. */
+  /** The values, if they fit. */
+  private final char[] narrowValues;
+
+  /** Otherwise, the value of the first code of each run of codes. */
   private final int[] bases;
 
   /** Each value's distance from its base, bit-packed. */
@@ -24,17 +28,28 @@ public final class Translation {
 
   public Translation(int... values) {
     size = values.length;
-    bases = new int[Math.ceilDiv(size, 1 << RUN_SHIFT)];
+    int equalCount = 0;
+    while (equalCount < size && values[equalCount] == equalCount) {
+      equalCount++;
+    }
+    isIdentity = equalCount == size;
+    boolean isPacked = !isIdentity && values[size - 1] > Character.MAX_VALUE;
+    narrowValues = new char[isIdentity || isPacked ? 0 : size];
+    for (int code = 0; code < narrowValues.length; code++) {
+      narrowValues[code] = (char) values[code];
+    }
+    long[] unpacked = new long[isPacked ? size : 0];
+    bases = new int[Math.ceilDiv(unpacked.length, 1 << RUN_SHIFT)];
     Arrays.setAll(bases, run -> values[run << RUN_SHIFT]);
-    long[] unpacked = new long[size];
     long usedBits = 0;
-    for (int code = 0; code < size; code++) {
+    for (int code = 0; code < unpacked.length; code++) {
       unpacked[code] = (long) values[code] - bases[code >>> RUN_SHIFT];
       usedBits |= unpacked[code];
     }
     width = BitPacking.getBitWidth(usedBits);
-    distances = new byte[BitPacking.getPackedBytes(size, width) + BitPacking.PADDING_BYTES];
-    var _ = BitPacking.packValues(unpacked, size, 0, width, distances, 0);
+    distances =
+        new byte[isPacked ? BitPacking.getPackedBytes(size, width) + BitPacking.PADDING_BYTES : 0];
+    var _ = BitPacking.packValues(unpacked, unpacked.length, 0, width, distances, 0);
   }
 
   public int size() {
@@ -42,9 +57,31 @@ public final class Translation {
   }
 
   public int translateCode(int code) {
-    long bit = (long) code * width;
-    long word = LittleEndian.getLong(distances, (int) (bit >>> 3)) >>> (bit & 7);
-    return bases[code >>> RUN_SHIFT] + (int) (word & ((1L << width) - 1));
+    if (isIdentity) {
+      return code;
+    }
+    return narrowValues.length > 0 ? narrowValues[code] : unpackValue(code);
+  }
+
+  /** Translates the first {@code count} of {@code codes} in place. */
+  public void translateCodes(int[] codes, int count) {
+    char[] values = narrowValues;
+    if (values.length > 0) {
+      for (int index = 0; index < count; index++) {
+        codes[index] = values[codes[index]];
+      }
+    } else if (!isIdentity) {
+      for (int index = 0; index < count; index++) {
+        codes[index] = unpackValue(codes[index]);
+      }
+    }
+  }
+
+  /** Translates the elements of {@code codes} at the first {@code count} of {@code indexes}. */
+  public void translateCodes(int[] codes, int[] indexes, int count) {
+    for (int position = 0; !isIdentity && position < count; position++) {
+      codes[indexes[position]] = translateCode(codes[indexes[position]]);
+    }
   }
 
   /** Returns this map followed by {@code next}. */
@@ -57,6 +94,15 @@ public final class Translation {
   }
 
   long estimateByteSize() {
-    return OBJECT_BYTES + (long) Integer.BYTES * bases.length + distances.length;
+    return OBJECT_BYTES
+        + (long) Character.BYTES * narrowValues.length
+        + (long) Integer.BYTES * bases.length
+        + distances.length;
+  }
+
+  private int unpackValue(int code) {
+    long bit = (long) code * width;
+    long word = LittleEndian.getLong(distances, (int) (bit >>> 3)) >>> (bit & 7);
+    return bases[code >>> RUN_SHIFT] + (int) (word & ((1L << width) - 1));
   }
 }

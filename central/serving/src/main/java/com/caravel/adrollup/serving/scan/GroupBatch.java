@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.scan;
 
+import java.util.stream.IntStream;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.HashPredicate;
 import com.caravel.adrollup.serving.table.Block;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupBatch {
   private static final int CAPACITY = Leaf.MAX_CHUNK_ENTRY_COUNT + 1;
+  private static final int[] ALL_INDEXES = IntStream.range(0, CAPACITY).toArray();
 
   /** By key index, the group key with the unit's first time, or -1 if the key is not selected. */
   final long[] keysByIndex = new long[Leaf.MAX_KEY_COUNT];
@@ -24,6 +26,11 @@ final class GroupBatch {
   private final int[] offsets = new int[CAPACITY];
   private final int[] hashes = new int[CAPACITY];
   private int count;
+
+  /** Gives each of the first {@code rowCount} rows the values at its own index. */
+  void selectAllValues(int rowCount) {
+    System.arraycopy(ALL_INDEXES, 0, valueIndexes, 0, rowCount);
+  }
 
   /**
    * Finds the groups of the first {@code rowCount} rows, and returns how many rows remain.

@@ -32,6 +32,7 @@ final class GroupTable {
   private LongIndex index = new LongIndex();
   private long[] sums = new long[0];
   private int denseSize;
+  private boolean numbersPrefixes;
 
   GroupTable(int componentCount, int stride, long maxKeySpace) {
     this.stride = stride;
@@ -49,10 +50,12 @@ final class GroupTable {
     }
     index.clear();
     long keySpace = 1;
+    numbersPrefixes = false;
     for (int component = 0; component < minClasses.length; component++) {
       minClasses[component] = unit.minClasses[component];
       classCounts[component] = unit.countClasses(component);
       boolean overflows = !isDense && keySpace > maxKeySpace / classCounts[component];
+      numbersPrefixes |= overflows;
       prefixes[component] = overflows ? new LongIndex() : null;
       keySpace = (overflows ? Integer.MAX_VALUE : keySpace) * classCounts[component];
     }
@@ -85,6 +88,16 @@ final class GroupTable {
 
   int getMinClass(int component) {
     return minClasses[component];
+  }
+
+  /** Returns whether appending {@code component} would leave every key as it is. */
+  boolean hasOneClass(int component) {
+    return classCounts[component] == 1 && prefixes[component] == null;
+  }
+
+  /** Returns whether {@link #appendComponent} remembers the keys that it gets. */
+  boolean numbersPrefixes() {
+    return numbersPrefixes;
   }
 
   /** Extends {@code keys}, which have the earlier components, by {@code classes} of the next. */

@@ -58,7 +58,15 @@ final class KeySelection {
     }
   }
 
-  /** Returns, by key index, the report's codes on {@code axis}. Only the selected keys have one. */
+  /** Returns whether a loop over all keys of the leaf is faster than one over the selected ones. */
+  boolean hasMostKeys() {
+    return 2 * count > leaf.getKeyCount();
+  }
+
+  /**
+   * Returns, by key index, the report's codes on {@code axis}. Only the selected keys have one,
+   * unless this selection {@link #hasMostKeys}.
+   */
   int[] getCodes(int axis) {
     int[] target = codes[axis];
     if (!hasCodes[axis]) {
@@ -70,9 +78,10 @@ final class KeySelection {
         return target;
       }
       leaf.getKeys().readInts(storedAxis, target);
-      for (int position = 0; position < count; position++) {
-        int key = indexes[position];
-        target[key] = translation.translateCode(target[key]);
+      if (hasMostKeys()) {
+        translation.translateCodes(target, leaf.getKeyCount());
+      } else {
+        translation.translateCodes(target, indexes, count);
       }
     }
     return target;

@@ -165,28 +165,42 @@ final class LeafScanner {
 
   private void readClasses(GroupKeys keys, int component) {
     int[] codes = selection.getCodes(keys.axes[component]);
-    int[] classesByCode = keys.projections[component].getClassesByCode();
     int[] indexes = selection.indexes;
     for (int position = 0, count = selection.count; position < count; position++) {
-      classes[position] = classesByCode[codes[indexes[position]]];
+      classes[position] = codes[indexes[position]];
     }
+    var _ = keys.projections[component].findClasses(classes, selection.count, classes);
   }
 
+  /** Coding all keys of the leaf needs no indirection, so those loops are vectorized. */
   private void encodeKeys(GroupKeys keys, GroupTable groups) {
-    int count = selection.count;
-    Arrays.fill(groupKeys, 0, count, 0);
+    int keyCount = leaf.getKeyCount();
+    boolean codesAllKeys = selection.hasMostKeys() && !groups.numbersPrefixes();
+    int count = codesAllKeys ? keyCount : selection.count;
+    long[] keysByIndex = series.batch.keysByIndex;
+    series.hasAllKeys = selection.count == keyCount;
+    long[] target = codesAllKeys && series.hasAllKeys ? keysByIndex : groupKeys;
+    Arrays.fill(target, 0, count, 0);
     for (int component = 0; component < keys.getComponentCount(); component++) {
-      if (component == keys.getTimeComponent()) {
+      int[] values = classes;
+      if (groups.hasOneClass(component)) {
+        continue;
+      } else if (component == keys.getTimeComponent()) {
         Arrays.fill(classes, 0, count, groups.getMinClass(component));
+      } else if (codesAllKeys) {
+        int[] codes = selection.getCodes(keys.axes[component]);
+        values = keys.projections[component].findClasses(codes, count, classes);
       } else {
         readClasses(keys, component);
       }
-      groups.appendComponent(component, classes, count, groupKeys);
+      groups.appendComponent(component, values, count, target);
     }
-    long[] keysByIndex = series.batch.keysByIndex;
-    Arrays.fill(keysByIndex, 0, leaf.getKeyCount(), -1);
-    for (int position = 0; position < count; position++) {
-      keysByIndex[selection.indexes[position]] = groupKeys[position];
+    if (!codesAllKeys || !series.hasAllKeys) {
+      Arrays.fill(keysByIndex, 0, keyCount, -1);
+      int[] indexes = selection.indexes;
+      for (int position = 0, end = selection.count; position < end; position++) {
+        keysByIndex[indexes[position]] = groupKeys[codesAllKeys ? indexes[position] : position];
+      }
     }
   }
 
@@ -195,11 +209,13 @@ final class LeafScanner {
     CellRuns runs = selection.getSource().runs;
     int timeComponent = plan.keys.getTimeComponent();
     int previousEnd = runs.startCells[selection.runs[0]];
+    series.hasCellGaps = false;
     for (int position = 0; position < selection.runCount; position++) {
       int run = selection.runs[position];
       int start = runs.startCells[run];
       int end = runs.endCells[run];
       int code = runs.timeCodes[run];
+      series.hasCellGaps |= start > previousEnd;
       Arrays.fill(series.cellTimes, previousEnd, start, -1);
       Arrays.fill(series.cellTimes, start, end, code - groups.getMinClass(timeComponent));
       if (series.hashPredicate != null) {

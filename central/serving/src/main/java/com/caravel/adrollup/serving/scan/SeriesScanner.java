@@ -30,6 +30,11 @@ final class SeriesScanner {
   /** Tests the rows' groups, unless the selected keys already pass. */
   @Nullable HashPredicate hashPredicate;
 
+  /** Whether all keys are selected, and whether a cell between the selected ones is not. */
+  boolean hasAllKeys;
+
+  boolean hasCellGaps;
+
   long readRowCount;
 
   private final Leaf leaf;
@@ -156,13 +161,22 @@ final class SeriesScanner {
     long[] groupKeys = batch.groupKeys;
     int[] valueIndexes = batch.valueIndexes;
     int count = 0;
-    for (int entry = start; entry < end; entry++) {
-      int position = positions[entry];
-      long key = keysByIndex[position & keyMask];
-      int time = cellTimes[position >>> bits];
-      groupKeys[count] = key + time;
-      valueIndexes[count] = entry - start;
-      count += (int) (~(key | time) >>> (Long.SIZE - 1));
+    if (hasAllKeys && !hasCellGaps) {
+      count = end - start;
+      for (int row = 0; row < count; row++) {
+        int position = positions[start + row];
+        groupKeys[row] = keysByIndex[position & keyMask] + cellTimes[position >>> bits];
+      }
+      batch.selectAllValues(count);
+    } else {
+      for (int entry = start; entry < end; entry++) {
+        int position = positions[entry];
+        long key = keysByIndex[position & keyMask];
+        int time = cellTimes[position >>> bits];
+        groupKeys[count] = key + time;
+        valueIndexes[count] = entry - start;
+        count += (int) (~(key | time) >>> (Long.SIZE - 1));
+      }
     }
     readRowCount += end - start;
     count =
