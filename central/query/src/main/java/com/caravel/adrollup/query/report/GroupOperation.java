@@ -65,6 +65,11 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
   /** Returns the rows of {@code query}, with {@code having}, order and {@code limit} applied. */
   CompletableFuture<PartialResult> gatherRows(
       ReportQuery query, GroupSources sources, ClusterSession session) {
+    return sources.prepareSearch().thenCompose(prepared -> searchRows(query, prepared, session));
+  }
+
+  private CompletableFuture<PartialResult> searchRows(
+      ReportQuery query, GroupSources sources, ClusterSession session) {
     int maxRowCount = environment.settings().get(QuerySettings.MAX_RESULT_ROWS);
     Subquery report = new Subquery(query);
     Supplier<CompletableFuture<PartialResult>> search =

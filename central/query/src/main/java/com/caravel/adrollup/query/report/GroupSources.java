@@ -1,6 +1,7 @@
 package com.caravel.adrollup.query.report;
 
 import com.caravel.adrollup.engine.gather.ShardFetcher;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The sources that together hold each event of one query once. Each returns sums of real events,
@@ -8,6 +9,11 @@ import com.caravel.adrollup.engine.gather.ShardFetcher;
  */
 public interface GroupSources extends ShardFetcher {
   int getSourceCount();
+
+  /** Returns the same events as the sources that suit a search best. Call it before any round. */
+  default CompletableFuture<GroupSources> prepareSearch() {
+    return CompletableFuture.completedFuture(this);
+  }
 
   /** Returns true if the only source can run the whole search, in {@link #finishAtSources}. */
   default boolean isOnOneNode() {

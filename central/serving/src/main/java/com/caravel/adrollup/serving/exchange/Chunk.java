@@ -9,5 +9,6 @@ import com.fasterxml.jackson.annotation.JsonPropertyOrder;
  * @param index the position among the chunks of {@code outputId}
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-@JsonPropertyOrder({"nodeName", "outputId", "index", "partitionIndex", "byteCount"})
-public record Chunk(String nodeName, long outputId, int index, int partitionIndex, int byteCount) {}
+@JsonPropertyOrder({"nodeName", "outputId", "index", "partitionIndex", "rowCount", "byteCount"})
+public record Chunk(
+    String nodeName, long outputId, int index, int partitionIndex, int rowCount, int byteCount) {}

@@ -153,6 +153,7 @@ public final class ChunkStore {
                                   outputId,
                                   index,
                                   slices.get(index).partitionIndex(),
+                                  slices.get(index).rows().length,
                                   encoded.get(index).remaining()))
                       .toList());
             });

@@ -77,13 +77,17 @@ record AllNodeExchange(ReportRoute route, ReportQuery query) {
     return new ExchangePasses(
             route,
             pass -> producers.storeGroups(pass, partitioner),
-            (pass, chunks) -> {
+            (passIndex, stored) -> {
               Collections.rotate(nodeNames, -mergeCount);
               return mergeChunks(
-                  report.selectReport(maxRowCount), report.query(), pass, chunks, nodeNames);
+                  report.selectReport(maxRowCount),
+                  report.query(),
+                  new ExchangePasses.Pass(stored.getFirst().range(), passIndex),
+                  stored.getFirst().chunks(),
+                  nodeNames);
             },
             parts -> ResultFinisher.combineDisjointReports(report.query(), parts, maxRowCount))
-        .runPasses(ranges, CONCURRENT_PASS_COUNT)
+        .runConcurrently(ranges, CONCURRENT_PASS_COUNT)
         .thenApply(Optional::of);
   }
 

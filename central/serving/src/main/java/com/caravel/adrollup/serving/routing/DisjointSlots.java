@@ -12,6 +12,7 @@ import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.transport.Futures;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -59,7 +60,8 @@ record DisjointSlots(ReportRoute route, LayerScanner scanner, ReportQuery query,
         .runTask(
             Long.MAX_VALUE,
             () ->
-                Arrays.stream(scanner.layer.createPartitioner(query).divideRows(candidates))
+                Arrays.stream(
+                        Objects.requireNonNull(scanner.groupPartitioner).divideRows(candidates))
                     .map(
                         rows ->
                             rows.length == 0

@@ -16,9 +16,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Runs an exchange in passes, each of one range of group hashes. In a pass the producers store
- * their groups as chunks, and then the consumers fetch and finish them. A range that is too large
- * for a producer is split. Confined to the event loop.
+ * Runs an exchange in passes, each of some consecutive ranges of group hashes. In a pass the
+ * producers store their groups as chunks, a range at a time, and then the consumers fetch and
+ * finish them. A range that is too large for a producer is split. Confined to the event loop.
  */
 final class ExchangePasses {
   private static final int TYPICAL_ROW_BYTES = 64;
@@ -33,14 +33,17 @@ final class ExchangePasses {
     }
   }
 
+  /** A range whose groups are in {@code chunks}. */
+  record StoredRange(GroupSelection range, List<Chunk> chunks) {}
+
   /** Starts the producers of {@code pass}. */
   interface Producers {
     List<CompletableFuture<SourceOutput>> storeGroups(Pass pass);
   }
 
-  /** Starts the consumers of {@code pass}, whose groups are in {@code chunks}. */
+  /** Starts the consumers of consecutive {@code ranges}, after {@code passIndex} other passes. */
   interface Consumers {
-    List<CompletableFuture<SourceOutput>> finishGroups(Pass pass, List<Chunk> chunks);
+    List<CompletableFuture<SourceOutput>> finishGroups(int passIndex, List<StoredRange> ranges);
   }
 
   private final ReportRoute route;
@@ -56,6 +59,8 @@ final class ExchangePasses {
 
   private ScanStats producerStats = ScanStats.NONE;
   private double bytesPerHash;
+  private int maxConcurrency = 1;
+  private int maxPassRangeCount = 1;
   private int startedCount;
   private int runningCount;
 
@@ -71,10 +76,21 @@ final class ExchangePasses {
     this.combiner = combiner;
   }
 
-  /** Returns the combined results of {@code ranges}, which are ascending and cover all hashes. */
-  CompletableFuture<PartialResult> runPasses(List<GroupSelection> ranges, int maxConcurrency) {
+  /** Returns the combined results of {@code ranges}, each of which is a pass. */
+  CompletableFuture<PartialResult> runConcurrently(List<GroupSelection> ranges, int passCount) {
+    maxConcurrency = passCount;
+    return runPasses(ranges);
+  }
+
+  /** Returns the result of {@code range}, in passes of up to {@code rangeCount} of its parts. */
+  CompletableFuture<PartialResult> runInOrder(GroupSelection range, int rangeCount) {
+    maxPassRangeCount = rangeCount;
+    return runPasses(List.of(range));
+  }
+
+  private CompletableFuture<PartialResult> runPasses(List<GroupSelection> ranges) {
     pendingRanges.addAll(ranges);
-    startPasses(maxConcurrency);
+    startPasses();
     return completion
         .thenCompose(
             _ ->
@@ -84,20 +100,20 @@ final class ExchangePasses {
         .thenApply(rows -> rows.withStats(rows.getStats().plus(producerStats)));
   }
 
-  private void startPasses(int maxConcurrency) {
+  private void startPasses() {
     if (runningCount == 0 && pendingRanges.isEmpty()) {
       completion.complete(true);
     }
     while (!completion.isDone() && runningCount < maxConcurrency && !pendingRanges.isEmpty()) {
-      Pass pass = new Pass(pendingRanges.remove(), startedCount++);
+      int passIndex = startedCount++;
       runningCount++;
       var _ =
-          Futures.invokeSafely(() -> runPass(pass))
+          Futures.invokeSafely(() -> runPass(passIndex))
               .whenComplete(
                   (_, failure) -> {
                     runningCount--;
                     if (failure == null) {
-                      startPasses(maxConcurrency);
+                      startPasses();
                     } else {
                       completion.completeExceptionally(failure);
                     }
@@ -106,11 +122,11 @@ final class ExchangePasses {
   }
 
   /** Each output is released once its pass has ended, also if it arrives after a failure. */
-  private CompletableFuture<?> runPass(Pass pass) {
-    reportProgress(pass.range());
-    List<CompletableFuture<SourceOutput>> outputs = producers.storeGroups(pass);
-    return Futures.collectAll(outputs)
-        .thenCompose(stored -> finishPass(pass, stored))
+  private CompletableFuture<?> runPass(int passIndex) {
+    List<CompletableFuture<SourceOutput>> outputs = new ArrayList<>();
+    List<StoredRange> ranges = new ArrayList<>();
+    return storeRanges(passIndex, ranges, outputs)
+        .thenCompose(_ -> finishRanges(passIndex, ranges))
         .whenComplete(
             (_, _) -> {
               for (CompletableFuture<SourceOutput> output : outputs) {
@@ -121,21 +137,51 @@ final class ExchangePasses {
             });
   }
 
-  private CompletableFuture<?> finishPass(Pass pass, List<SourceOutput> outputs) {
-    GroupSelection range = pass.range();
+  /** Adds pending ranges to {@code ranges}, and their producers to {@code outputs}. */
+  private CompletableFuture<Boolean> storeRanges(
+      int passIndex, List<StoredRange> ranges, List<CompletableFuture<SourceOutput>> outputs) {
+    GroupSelection range = pendingRanges.remove();
+    reportProgress(range);
+    List<CompletableFuture<SourceOutput>> started =
+        producers.storeGroups(new Pass(range, passIndex));
+    outputs.addAll(started);
+    return Futures.collectAll(started)
+        .thenCompose(
+            stored -> {
+              boolean fits = addRange(range, stored, ranges);
+              // After a split of its first range, a pass leaves the parts to new passes.
+              return (!fits && ranges.isEmpty())
+                      || pendingRanges.isEmpty()
+                      || ranges.size() == maxPassRangeCount
+                  ? CompletableFuture.completedFuture(true)
+                  : storeRanges(passIndex, ranges, outputs);
+            });
+  }
+
+  /** Adds {@code range} to {@code ranges}, or splits it and returns false. */
+  private boolean addRange(
+      GroupSelection range, List<SourceOutput> outputs, List<StoredRange> ranges) {
     List<PartialResult> summaries = outputs.stream().map(SourceOutput::groups).toList();
     producerStats = producerStats.plus(ScanStats.sumStats(summaries));
     long omittedCount =
         summaries.stream().mapToLong(PartialResult::getOmittedGroupCount).max().orElse(0);
     if (omittedCount > 0) {
       range.splitRange(omittedCount).reversed().forEach(pendingRanges::addFirst);
-      return CompletableFuture.completedFuture(true);
+      return false;
     }
     List<Chunk> chunks = outputs.stream().flatMap(output -> output.chunks().stream()).toList();
     bytesPerHash =
         (double) chunks.stream().mapToLong(Chunk::byteCount).sum()
             / (range.hashEnd() - range.hashStart());
-    return Futures.collectAll(consumers.finishGroups(pass, chunks))
+    ranges.add(new StoredRange(range, chunks));
+    return true;
+  }
+
+  private CompletableFuture<?> finishRanges(int passIndex, List<StoredRange> ranges) {
+    if (ranges.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return Futures.collectAll(consumers.finishGroups(passIndex, ranges))
         .thenCompose(
             finished -> {
               List<PartialResult> parts = new ArrayList<>(results);

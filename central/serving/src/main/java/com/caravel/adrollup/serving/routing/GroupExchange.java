@@ -3,22 +3,21 @@ package com.caravel.adrollup.serving.routing;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
-import com.caravel.adrollup.engine.result.ResultMerger;
 import com.caravel.adrollup.engine.result.Subquery;
-import com.caravel.adrollup.model.query.Metric;
-import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.session.ClusterSession;
+import com.caravel.adrollup.serving.exchange.Chunk;
 import com.caravel.adrollup.serving.exchange.Partitioner;
 import com.caravel.adrollup.serving.exchange.SourceOutput;
+import com.caravel.adrollup.serving.routing.ExchangePasses.StoredRange;
 import com.caravel.adrollup.serving.routing.TableProtocol.Action;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Ranks all groups of a report without passing them through its coordinator. Where it can, it sends
@@ -35,11 +34,17 @@ final class GroupExchange {
   /** The slots take the rows of this many rounds even if they have fewer of their own. */
   private static final int MIN_ROUND_COUNT = 4;
 
-  /** One thread adds a slot's chunks of a pass, so each copy works on two at a time. */
-  private static final int CONCURRENT_PASS_COUNT = 4;
+  /** A producer keeps the chunks of up to this many ranges. */
+  private static final int PASS_RANGE_COUNT = 8;
 
-  /** In a pass, a slot gets and a producer has up to this share of a round's rows. */
-  private static final int SLOT_DIVISOR = 4;
+  /** Of a range, a slot gets and a producer has up to this share of a round's rows. */
+  private static final int RANGE_DIVISOR = 4;
+
+  /** A slot adds consecutive ranges in one scan, up to this share of a round's rows. */
+  private static final int SCAN_DIVISOR = 2;
+
+  /** A slot that needs several scans runs one on each copy. */
+  private static final int CONCURRENT_SCAN_COUNT = 2;
 
   private final ReportRoute route;
   private final TablePlan plan;
@@ -47,7 +52,6 @@ final class GroupExchange {
   private final List<LayerScanner> layers;
   private final boolean hasLocalSource;
   private final int roundRowCount;
-  private @Nullable CompletableFuture<Boolean> dependencyProof;
 
   /** The first of {@code layers} is the primary one. */
   GroupExchange(
@@ -66,43 +70,42 @@ final class GroupExchange {
 
   /** Returns false if {@link #finishOnHolders} cannot succeed, or would overload the slots. */
   boolean mayFinishOnHolders() {
-    TableLayer primary = layers.getFirst().layer;
     long otherRowCount =
         shards.countKeptRows() + layers.stream().skip(1).mapToLong(LayerScanner::countEvents).sum();
     return otherRowCount
             <= Math.max(layers.getFirst().countEvents(), (long) MIN_ROUND_COUNT * roundRowCount)
-        && (primary.hasDisjointGroups(plan.query)
-            || (primary.findDependentKey(plan.query).isPresent() && shards.keyedGroups != null));
+        && layers.getFirst().groupPartitioner != null;
   }
 
   /** Returns the rows of {@code report}, unless the primary layer's slots share its groups. */
   CompletableFuture<Optional<PartialResult>> finishOnHolders(Subquery report, int maxRowCount) {
     LayerScanner primary = layers.getFirst();
-    CompletableFuture<Optional<PartialResult>> declined =
-        CompletableFuture.completedFuture(Optional.empty());
     if (!mayFinishOnHolders()
         || (primary.layer.isPartitioned()
             && (long) report.query().limit() * primary.getSlotCount() > roundRowCount)) {
-      return declined;
+      return CompletableFuture.completedFuture(Optional.empty());
     }
-    if (primary.layer.hasDisjointGroups(plan.query)) {
-      return finishReport(report, maxRowCount, plan.query, layers).thenApply(Optional::of);
-    }
-    // The further key changes the groups' hashes.
-    if (!report.scope().hashFilter().isEmpty()) {
-      return declined;
-    }
-    if (dependencyProof == null) {
-      dependencyProof = proveDependency();
-    }
-    return dependencyProof.thenCompose(
-        isProven ->
-            isProven
-                ? selectKeys(plan.keyedQuery)
-                    .thenCompose(
-                        scanners -> finishReport(report, maxRowCount, plan.keyedQuery, scanners))
-                    .thenApply(Optional::of)
-                : declined);
+    List<LayerScanner> others = layers.subList(1, layers.size());
+    int producerCount =
+        shards.getKeptCount() + others.stream().mapToInt(LayerScanner::getSlotCount).sum();
+    int maxProducedCount =
+        Math.clamp(
+            (long) roundRowCount
+                / RANGE_DIVISOR
+                * Math.max(1, primary.getSlotCount() / SKEW_FACTOR)
+                / Math.clamp(producerCount, 1, MAX_COUNTED_PRODUCER_COUNT),
+            1,
+            Math.max(1, roundRowCount / RANGE_DIVISOR));
+    Partitioner partitioner = Objects.requireNonNull(primary.groupPartitioner);
+    return new ExchangePasses(
+            route,
+            pass -> storeGroups(pass, partitioner, others),
+            (passIndex, ranges) -> finishRanges(report, maxRowCount, passIndex, ranges),
+            parts -> ResultFinisher.combineDisjointReports(report.query(), parts, maxRowCount))
+        .runInOrder(
+            TablePlan.addEventCount(report).selectAllGroups(maxProducedCount, List.of()),
+            PASS_RANGE_COUNT)
+        .thenApply(Optional::of);
   }
 
   /** Returns the rows of {@code report}, whose sources have {@code groupCounts}. */
@@ -115,7 +118,7 @@ final class GroupExchange {
             groupCounts,
             (pass, partitioner) -> {
               List<CompletableFuture<SourceOutput>> outputs =
-                  storeGroups(plan.query, pass, partitioner, layers);
+                  storeGroups(pass, partitioner, layers);
               if (hasLocalSource) {
                 outputs.add(storeLocalGroups(pass.range(), partitioner));
               }
@@ -123,141 +126,73 @@ final class GroupExchange {
             });
   }
 
-  /**
-   * Has the first of {@code scanners} finish the groups of {@code query}, and drops its last key.
-   */
-  private CompletableFuture<PartialResult> finishReport(
-      Subquery report, int maxRowCount, ReportQuery query, List<LayerScanner> scanners) {
-    int keyCount = report.query().groupBy().size();
-    return runOnPrimary(
-        report.changeQuery(builder -> builder.groupBy(query.groupBy())),
-        query,
-        report.query().options().rowCount() ? Action.FINISH_AND_COUNT : Action.FINISH,
-        maxRowCount,
-        scanners,
-        parts ->
-            ResultFinisher.combineDisjointReports(
-                report.query(),
-                parts.stream()
-                    .map(
-                        part ->
-                            part.withKeys(
-                                IntStream.range(0, keyCount).mapToObj(part::getKeyColumn).toList()))
-                    .toList(),
-                maxRowCount));
+  /** Has each slot finish {@code ranges}, in as few scans as its own chunks allow. */
+  private List<CompletableFuture<SourceOutput>> finishRanges(
+      Subquery report, int maxRowCount, int passIndex, List<StoredRange> ranges) {
+    LayerScanner primary = layers.getFirst();
+    // A search would convert the chunks again in each of its rounds.
+    Action action =
+        report.query().options().rowCount()
+            ? Action.FINISH_AND_COUNT
+            : ranges.stream().allMatch(range -> range.chunks().isEmpty())
+                ? Action.FINISH
+                : Action.SELECT;
+    GroupSelection selection = report.selectReport(maxRowCount);
+    ScanTiming timing = primary.startTiming();
+    Map<ExchangePasses.Pass, ScanRound> roundsByPass = new HashMap<>();
+    List<CompletableFuture<SourceOutput>> outputs = new ArrayList<>();
+    for (int index = 0; index < primary.getSlotCount(); index++) {
+      int slotIndex = index;
+      List<StoredRange> scans = joinRanges(ranges, primary.layer.getPartitionIndex(index));
+      for (int scanIndex = 0; scanIndex < scans.size(); scanIndex++) {
+        StoredRange scan = scans.get(scanIndex);
+        ExchangePasses.Pass pass =
+            new ExchangePasses.Pass(
+                selection.intersectHashRange(scan.range().hashStart(), scan.range().hashEnd()),
+                passIndex + scanIndex);
+        ScanRound round =
+            roundsByPass.computeIfAbsent(
+                pass, _ -> primary.createRound(action, null, pass, timing));
+        CompletableFuture<?> previous =
+            scanIndex < CONCURRENT_SCAN_COUNT
+                ? CompletableFuture.completedFuture(true)
+                : outputs.get(outputs.size() - CONCURRENT_SCAN_COUNT);
+        outputs.add(
+            previous.thenCompose(
+                _ -> primary.scanSlot(round, slotIndex, pass.index(), scan.chunks())));
+      }
+    }
+    return outputs;
   }
 
-  /**
-   * Returns whether each value of the dependent key has one value of the partition key, among the
-   * report's events. The partition key can then be added to the report without dividing a group.
-   */
-  private CompletableFuture<Boolean> proveDependency() {
-    TableLayer primary = layers.getFirst().layer;
-    ReportQuery pairs =
-        plan.query.toBuilder()
-            .groupBy(
-                List.of(
-                    primary.findDependentKey(plan.query).orElseThrow(), primary.getPartitionKey()))
-            .metrics(List.of(Metric.EVENTS))
-            .having(List.of())
-            .orderBy(List.of())
-            .limit(ReportQuery.NO_LIMIT)
-            .build();
-    int maxSlotPairCount =
-        Math.max(1, SKEW_FACTOR * roundRowCount / layers.getFirst().getSlotCount());
-    return selectKeys(pairs)
-        .thenCompose(
-            scanners ->
-                runOnPrimary(
-                    new Subquery(pairs),
-                    pairs,
-                    Action.HASH_KEYS,
-                    Math.min(roundRowCount, maxSlotPairCount),
-                    scanners,
-                    GroupExchange::joinDistinctHashes))
-        .thenApply(hashes -> !hashes.isTruncated());
-  }
-
-  /** Returns the hashes of all {@code parts}, or a truncated result if one occurs twice. */
-  private static PartialResult joinDistinctHashes(List<PartialResult> parts) {
-    PartialResult distinct = ResultMerger.mergeResults(parts);
-    boolean isDistinct =
-        parts.stream().noneMatch(PartialResult::isTruncated)
-            && distinct.getRowCount() == parts.stream().mapToLong(PartialResult::getRowCount).sum();
-    return isDistinct ? distinct : distinct.selectRows(new int[0]).withOmittedGroupCount(1);
-  }
-
-  private CompletableFuture<PartialResult> runOnPrimary(
-      Subquery report,
-      ReportQuery query,
-      Action action,
-      int maxRowCount,
-      List<LayerScanner> scanners,
-      Function<List<PartialResult>, PartialResult> combiner) {
-    LayerScanner primary = scanners.getFirst();
-    List<LayerScanner> others = scanners.subList(1, scanners.size());
-    int producerCount =
-        shards.getKeptCount() + others.stream().mapToInt(LayerScanner::getSlotCount).sum();
-    int maxProducedCount =
-        Math.clamp(
-            (long) roundRowCount
-                / SLOT_DIVISOR
-                * Math.max(1, primary.getSlotCount() / SKEW_FACTOR)
-                / Math.clamp(producerCount, 1, MAX_COUNTED_PRODUCER_COUNT),
-            1,
-            Math.max(1, roundRowCount / SLOT_DIVISOR));
-    Partitioner partitioner = primary.layer.createPartitioner(query);
-    GroupSelection selection =
-        action == Action.HASH_KEYS
-            ? report.selectAllGroups(maxRowCount, List.of())
-            : report.selectReport(maxRowCount);
-    return new ExchangePasses(
-            route,
-            pass -> storeGroups(query, pass, partitioner, others),
-            (pass, chunks) ->
-                primary.scanSlots(
-                    query,
-                    // A search would convert the chunks again in each of its rounds.
-                    action == Action.FINISH && !chunks.isEmpty() ? Action.SELECT : action,
-                    selection.intersectHashRange(pass.range().hashStart(), pass.range().hashEnd()),
-                    null,
-                    pass,
-                    chunks),
-            combiner)
-        .runPasses(
-            List.of(TablePlan.addEventCount(report).selectAllGroups(maxProducedCount, List.of())),
-            CONCURRENT_PASS_COUNT);
-  }
-
-  /** Returns the scanners of {@code query}, of which the primary adds the coordinator's groups. */
-  private CompletableFuture<List<LayerScanner>> selectKeys(ReportQuery query) {
-    PartialResult localGroups = Objects.requireNonNull(shards.keyedGroups);
-    return route.runTask(
-        localGroups.getRowCount() + layers.stream().mapToLong(LayerScanner::countDeltaRows).sum(),
-        () ->
-            IntStream.range(0, layers.size())
-                .mapToObj(
-                    index ->
-                        layers
-                            .get(index)
-                            .selectKeys(
-                                plan.keyedQuery,
-                                query,
-                                index == 0 ? List.of(localGroups) : List.of()))
-                .toList());
+  /** Returns the chunks of one partition, with as many of {@code ranges} joined as a scan adds. */
+  private List<StoredRange> joinRanges(List<StoredRange> ranges, int partitionIndex) {
+    List<StoredRange> joined = new ArrayList<>();
+    long rowCount = 0;
+    for (StoredRange next : ranges) {
+      List<Chunk> chunks =
+          next.chunks().stream().filter(chunk -> chunk.partitionIndex() == partitionIndex).toList();
+      long addedCount = chunks.stream().mapToLong(Chunk::rowCount).sum();
+      if (joined.isEmpty() || rowCount + addedCount > roundRowCount / SCAN_DIVISOR) {
+        joined.add(new StoredRange(next.range(), chunks));
+        rowCount = addedCount;
+      } else {
+        StoredRange last = joined.removeLast();
+        joined.add(
+            new StoredRange(
+                last.range().selectRange(last.range().hashStart(), next.range().hashEnd(), 0),
+                Stream.concat(last.chunks().stream(), chunks.stream()).toList()));
+        rowCount += addedCount;
+      }
+    }
+    return joined;
   }
 
   private List<CompletableFuture<SourceOutput>> storeGroups(
-      ReportQuery query,
-      ExchangePasses.Pass pass,
-      Partitioner partitioner,
-      List<LayerScanner> scanners) {
-    GroupSelection range = pass.range();
+      ExchangePasses.Pass pass, Partitioner partitioner, List<LayerScanner> scanners) {
     List<CompletableFuture<SourceOutput>> outputs =
-        new ArrayList<>(shards.storeGroups(query, range, partitioner));
-    for (LayerScanner scanner : scanners) {
-      outputs.addAll(scanner.scanSlots(query, Action.STORE, range, partitioner, pass, List.of()));
-    }
+        new ArrayList<>(shards.storeGroups(plan.query, pass.range(), partitioner));
+    scanners.forEach(scanner -> outputs.addAll(scanner.scanSlots(Action.STORE, partitioner, pass)));
     return outputs;
   }
 

@@ -5,7 +5,6 @@ import com.caravel.adrollup.engine.result.KeyRestriction;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.PartialResultCodec;
 import com.caravel.adrollup.engine.result.PlanProfile;
-import com.caravel.adrollup.engine.result.ResultMerger;
 import com.caravel.adrollup.engine.result.RowScope;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.serving.exchange.Chunk;
@@ -20,12 +19,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +31,12 @@ import org.jspecify.annotations.Nullable;
 final class LayerScanner {
   final TableLayer layer;
 
+  /** Divides the query's groups among the slots, if no two of them share one. */
+  final @Nullable Partitioner groupPartitioner;
+
   private final ReportRoute route;
   private final ReportQuery query;
   private final DigestMap digestsByDay;
-  private final List<PartialResult> deltas;
   private final List<List<ByteBuffer>> encodedDeltasBySlot = new ArrayList<>();
 
   /** The round of the latest {@link #fetchGroups}, and the partitions that its scope allows. */
@@ -62,19 +60,20 @@ final class LayerScanner {
     this.layer = layer;
     this.digestsByDay = digestsByDay;
     this.query = query;
-    this.deltas = deltas.stream().filter(delta -> delta.getRowCount() > 0).toList();
+    groupPartitioner = layer.hasDisjointGroups(query) ? layer.createPartitioner(query) : null;
     layer.holdings().forEach(_ -> encodedDeltasBySlot.add(new ArrayList<>()));
-    for (PartialResult delta : this.deltas) {
-      int[][] rowsByPartition = layer.createPartitioner(deltaQuery).divideRows(delta);
-      for (int index = 0; index < getSlotCount(); index++) {
-        int[] rows = rowsByPartition[layer.getPartitionIndex(index)];
-        if (rows.length > 0) {
-          encodedDeltasBySlot
-              .get(index)
-              .add(PartialResultCodec.encodeResult(delta.selectRows(rows)));
-        }
-      }
-    }
+    deltas.forEach(delta -> addDelta(delta, layer.createPartitioner(deltaQuery)));
+  }
+
+  /** Copies {@code source}, whose groups {@code partitioner} divides, and adds {@code groups}. */
+  LayerScanner(LayerScanner source, Partitioner partitioner, PartialResult groups) {
+    route = source.route;
+    layer = source.layer;
+    digestsByDay = source.digestsByDay;
+    query = source.query;
+    groupPartitioner = partitioner;
+    source.encodedDeltasBySlot.forEach(deltas -> encodedDeltasBySlot.add(new ArrayList<>(deltas)));
+    addDelta(groups, partitioner);
   }
 
   int getSlotCount() {
@@ -84,29 +83,6 @@ final class LayerScanner {
   /** Returns the advertiser's events on the layer's whole days. */
   long countEvents() {
     return digestsByDay.countRows();
-  }
-
-  long countDeltaRows() {
-    return deltas.stream().mapToLong(PartialResult::getRowCount).sum();
-  }
-
-  /**
-   * Returns the scanner of {@code newQuery}, with {@code addedGroups} as further deltas.
-   *
-   * @param deltaQuery has the keys of all deltas, which include those of {@code newQuery}
-   */
-  LayerScanner selectKeys(
-      ReportQuery deltaQuery, ReportQuery newQuery, List<PartialResult> addedGroups) {
-    return new LayerScanner(
-        route,
-        layer,
-        digestsByDay,
-        newQuery,
-        newQuery,
-        Stream.concat(deltas.stream(), addedGroups.stream())
-            .filter(delta -> delta.getRowCount() > 0)
-            .map(delta -> ResultMerger.regroupRows(delta, deltaQuery, newQuery))
-            .toList());
   }
 
   /** Returns {@code selection} of the groups of the slot at {@code index}. */
@@ -130,42 +106,30 @@ final class LayerScanner {
         .thenApply(SourceOutput::groups);
   }
 
-  /**
-   * Runs {@code action} on every slot. Consecutive passes use different copies, if those are
-   * equally fast.
-   *
-   * @param scanQuery has some of the leading keys of the deltas
-   * @param chunks each slot adds those of its partition
-   */
+  /** Runs {@code action} on the range of {@code pass}, on every slot. */
   List<CompletableFuture<SourceOutput>> scanSlots(
-      ReportQuery scanQuery,
+      Action action, Partitioner partitioner, ExchangePasses.Pass pass) {
+    ScanRound round = createRound(action, partitioner, pass, startTiming());
+    return IntStream.range(0, getSlotCount())
+        .mapToObj(index -> scanSlot(round, index, pass.index(), List.of()))
+        .toList();
+  }
+
+  ScanRound createRound(
       Action action,
-      GroupSelection selection,
       @Nullable Partitioner partitioner,
       ExchangePasses.Pass pass,
-      List<Chunk> chunks) {
-    ScanRound round =
-        new ScanRound(
-            scanQuery,
-            new ScanParameters(
-                layer.spans(),
-                digestsByDay,
-                action,
-                selection,
-                partitioner,
-                pass.estimatePriorCostMs()),
-            startTiming());
-    Map<Integer, List<Chunk>> chunksByPartition =
-        chunks.stream().collect(Collectors.groupingBy(Chunk::partitionIndex));
-    return IntStream.range(0, getSlotCount())
-        .mapToObj(
-            index ->
-                scanSlot(
-                    round,
-                    index,
-                    pass.index(),
-                    chunksByPartition.getOrDefault(layer.getPartitionIndex(index), List.of())))
-        .toList();
+      ScanTiming timing) {
+    return new ScanRound(
+        query,
+        new ScanParameters(
+            layer.spans(),
+            digestsByDay,
+            action,
+            pass.range(),
+            partitioner,
+            pass.estimatePriorCostMs()),
+        timing);
   }
 
   ScanTiming startTiming() {
@@ -173,13 +137,27 @@ final class LayerScanner {
   }
 
   private ScanRound createRound(GroupSelection selection, ScanTiming timing) {
-    return new ScanRound(
-        query,
-        new ScanParameters(layer.spans(), digestsByDay, Action.SELECT, selection, null, 0),
-        timing);
+    return createRound(Action.SELECT, null, new ExchangePasses.Pass(selection, 0), timing);
   }
 
-  private CompletableFuture<SourceOutput> scanSlot(
+  private void addDelta(PartialResult delta, Partitioner partitioner) {
+    if (delta.getRowCount() == 0) {
+      return;
+    }
+    int[][] rowsByPartition = partitioner.divideRows(delta);
+    for (int index = 0; index < getSlotCount(); index++) {
+      int[] rows = rowsByPartition[layer.getPartitionIndex(index)];
+      if (rows.length > 0) {
+        encodedDeltasBySlot.get(index).add(PartialResultCodec.encodeResult(delta.selectRows(rows)));
+      }
+    }
+  }
+
+  /**
+   * Scans the slot at {@code index}, which adds {@code chunks}. Consecutive values of {@code
+   * rotation} use different copies, if those are equally fast.
+   */
+  CompletableFuture<SourceOutput> scanSlot(
       ScanRound round, int index, int rotation, List<Chunk> chunks) {
     TableLayer.Holding holding = layer.holdings().get(index);
     List<String> nodeNames = new ArrayList<>(holding.nodeNames());

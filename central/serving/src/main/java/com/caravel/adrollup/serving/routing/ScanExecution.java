@@ -1,15 +1,14 @@
 package com.caravel.adrollup.serving.routing;
 
 import com.caravel.adrollup.engine.ShardEngine;
-import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.LongColumn;
+import com.caravel.adrollup.engine.result.LongIndex;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.result.ResultMerger;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.result.Subquery;
-import com.caravel.adrollup.engine.result.TextColumn;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.CostModel;
 import com.caravel.adrollup.engine.schedule.Job;
@@ -18,6 +17,7 @@ import com.caravel.adrollup.model.query.ReportOptions;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.serving.exchange.ChunkStore;
 import com.caravel.adrollup.serving.exchange.SourceOutput;
+import com.caravel.adrollup.serving.exchange.ValueDirectory;
 import com.caravel.adrollup.serving.lifecycle.StoredTable;
 import com.caravel.adrollup.serving.routing.TableProtocol.Action;
 import com.caravel.adrollup.serving.routing.TableProtocol.ScanParameters;
@@ -27,7 +27,9 @@ import com.caravel.adrollup.transport.Futures;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -66,9 +68,12 @@ record ScanExecution(
       case FINISH, FINISH_AND_COUNT ->
           finishReport(selection, parameters.action() == Action.FINISH_AND_COUNT)
               .thenApply(SourceOutput::new);
-      case HASH_KEYS ->
-          selectGroups(selection)
-              .thenCompose(groups -> runTask(() -> new SourceOutput(hashFirstKeys(groups))));
+      case HASH_VALUES ->
+          runTask(
+              () ->
+                  hashValues(
+                      Objects.requireNonNull(parameters.partitioner()).keyIndex(),
+                      selection.maxRowCount()));
     };
   }
 
@@ -118,13 +123,10 @@ record ScanExecution(
 
   /** Runs on a worker. */
   private CompletableFuture<PartialResult> computeGroups(GroupSelection selection, Job job) {
-    Long advertiser = query.advertiser();
-    LongPredicate advertisers =
-        advertiser == null ? id -> !purgedAdvertisers.contains(id) : id -> id == advertiser;
     List<TableRead> reads = new ArrayList<>();
     return Futures.invokeSafely(
             () -> {
-              tables.forEach(table -> reads.add(new TableRead(table.acquire(), advertisers)));
+              acquireTables(reads);
               return scanner
                   .computeGroups(query, selection, reads, deltas, job)
                   .thenApply(
@@ -136,18 +138,46 @@ record ScanExecution(
                                   groups.getStats().getTotalRowCount(),
                                   groups.getStats().byteCount())));
             })
-        .whenComplete((_, _) -> tables.subList(0, reads.size()).forEach(StoredTable::release));
+        .whenComplete((_, _) -> releaseTables(reads));
   }
 
-  private static PartialResult hashFirstKeys(PartialResult groups) {
-    boolean isText = groups.getKeyColumn(0) instanceof TextColumn;
-    long[] hashes = new long[groups.getRowCount()];
-    Arrays.setAll(
-        hashes,
-        row ->
-            isText
-                ? GroupHash.hashTextToLong(groups.getTextKey(0, row))
-                : groups.getLongKey(0, row));
-    return groups.withKeys(List.of(new LongColumn(hashes))).withSums(List.of(), groups::getSums);
+  /** Runs on a worker. Beyond {@code maxCount} hashes, it omits them all. */
+  private SourceOutput hashValues(int keyIndex, int maxCount) {
+    List<TableRead> reads = new ArrayList<>();
+    LongIndex hashes = new LongIndex();
+    boolean fits;
+    try {
+      acquireTables(reads);
+      Optional<PartialResult> stored = scanner.listValues(query, keyIndex, reads, maxCount);
+      fits = stored.isPresent();
+      stored.ifPresent(values -> addHashes(values, 0, hashes));
+    } finally {
+      releaseTables(reads);
+    }
+    deltas.forEach(delta -> addHashes(delta, keyIndex, hashes));
+    fits &= hashes.size() <= maxCount;
+    long[] column = new long[fits ? hashes.size() : 0];
+    Arrays.setAll(column, hashes::getKey);
+    return new SourceOutput(
+        new PartialResult(column.length, List.of(new LongColumn(column)), Map.of())
+            .withOmittedGroupCount(fits ? 0 : 1));
+  }
+
+  private static void addHashes(PartialResult rows, int keyIndex, LongIndex hashes) {
+    for (long hash : ValueDirectory.hashValues(rows, keyIndex)) {
+      var _ = hashes.internKey(hash);
+    }
+  }
+
+  /** Adds a read of each table to {@code reads}, which the caller releases even after a failure. */
+  private void acquireTables(List<TableRead> reads) {
+    Long advertiser = query.advertiser();
+    LongPredicate advertisers =
+        advertiser == null ? id -> !purgedAdvertisers.contains(id) : id -> id == advertiser;
+    tables.forEach(table -> reads.add(new TableRead(table.acquire(), advertisers)));
+  }
+
+  private void releaseTables(List<TableRead> reads) {
+    tables.subList(0, reads.size()).forEach(StoredTable::release);
   }
 }

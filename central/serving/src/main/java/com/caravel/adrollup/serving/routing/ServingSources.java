@@ -5,8 +5,10 @@ import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.result.Subquery;
+import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.report.GroupSources;
+import com.caravel.adrollup.serving.exchange.Partitioner;
 import com.caravel.adrollup.serving.shard.DigestMap;
 import com.caravel.adrollup.serving.shard.TableSpan;
 import java.util.ArrayList;
@@ -33,7 +35,7 @@ final class ServingSources implements GroupSources {
   private final ShardParts shards;
 
   /** The primary layer is the first. */
-  private final List<LayerScanner> layers = new ArrayList<>();
+  private final List<LayerScanner> layers;
 
   private final boolean hasLocalSource;
   private final List<Function<GroupSelection, CompletableFuture<PartialResult>>> sources =
@@ -45,12 +47,17 @@ final class ServingSources implements GroupSources {
   private ScanStats unreportedStats;
 
   ServingSources(ReportRoute route, TablePlan plan, ShardParts shards) {
+    this(route, plan, shards, createScanners(route, plan, shards));
+  }
+
+  private ServingSources(
+      ReportRoute route, TablePlan plan, ShardParts shards, List<LayerScanner> layers) {
     this.route = route;
     this.plan = plan;
     this.shards = shards;
+    this.layers = layers;
     unreportedStats = shards.getFirstStats();
-    addLayers(shards.sum);
-    boolean isDisjoint = layers.getFirst().layer.hasDisjointGroups(plan.query);
+    boolean isDisjoint = layers.getFirst().groupPartitioner != null;
     hasLocalSource = !isDisjoint && shards.localGroups.getRowCount() > 0;
     for (int index = 0; index < shards.getKeptCount(); index++) {
       int keptIndex = index;
@@ -61,6 +68,22 @@ final class ServingSources implements GroupSources {
     }
     layers.forEach(this::addSlots);
     exchange = new GroupExchange(route, plan, shards, layers, hasLocalSource);
+  }
+
+  /** A simple report's search is over sooner than the proof that the slots share no group. */
+  @Override
+  public CompletableFuture<GroupSources> prepareSearch() {
+    LayerScanner primary = layers.getFirst();
+    Optional<DimensionKey> key = primary.layer.findDependentKey(plan.query);
+    if (primary.groupPartitioner != null || key.isEmpty() || plan.isSimple) {
+      return CompletableFuture.completedFuture(this);
+    }
+    return DependentKeys.findPartitioner(route, primary, plan.query, key.get())
+        .thenCompose(
+            partitioner ->
+                route.runTask(
+                    shards.localGroups.getRowCount(),
+                    () -> partitioner.map(this::divideGroups).orElse(this)));
   }
 
   @Override
@@ -85,7 +108,7 @@ final class ServingSources implements GroupSources {
     return Math.min(shards.getKeptCount(), route.session().getMaxPartCount(subquery))
         + (hasLocalSource ? 1 : 0)
         + layers.stream()
-            .mapToInt(slots -> slots.layer.hasDisjointGroups(subquery) ? 1 : slots.getSlotCount())
+            .mapToInt(slots -> slots.groupPartitioner != null ? 1 : slots.getSlotCount())
             .sum();
   }
 
@@ -118,7 +141,17 @@ final class ServingSources implements GroupSources {
     route.session().reportProgress(progress);
   }
 
-  private void addLayers(Confirmation sum) {
+  /** Returns the sources whose primary layer has each group in the slot of {@code partitioner}. */
+  private ServingSources divideGroups(Partitioner partitioner) {
+    List<LayerScanner> divided = new ArrayList<>(layers);
+    divided.set(0, new LayerScanner(layers.getFirst(), partitioner, shards.localGroups));
+    return new ServingSources(route, plan, shards, divided);
+  }
+
+  private static List<LayerScanner> createScanners(
+      ReportRoute route, TablePlan plan, ShardParts shards) {
+    Confirmation sum = shards.sum;
+    List<LayerScanner> layers = new ArrayList<>();
     List<DigestMap> digestsByLayer = new ArrayList<>();
     for (TableLayer layer : plan.layers) {
       Set<Long> days =
@@ -139,10 +172,11 @@ final class ServingSources implements GroupSources {
           new LayerScanner(
               route, layer, digestsByLayer.get(index), plan.query, plan.keyedQuery, deltas));
     }
+    return layers;
   }
 
   private void addSlots(LayerScanner scanner) {
-    if (scanner.layer.isPartitioned() && scanner.layer.hasDisjointGroups(plan.query)) {
+    if (scanner.layer.isPartitioned() && scanner.groupPartitioner != null) {
       DisjointSlots slots = new DisjointSlots(route, scanner, plan.query, plan.isSimple);
       disjointSlotsBySource.put(sources.size(), slots);
       sources.add(slots::fetchGroups);

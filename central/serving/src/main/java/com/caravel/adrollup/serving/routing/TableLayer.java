@@ -101,9 +101,13 @@ record TableLayer(
   /** Returns the division of the groups of {@code query}, which are disjoint, among the slots. */
   Partitioner createPartitioner(ReportQuery query) {
     return isPartitioned()
-        ? new Partitioner(
-            query.groupBy().indexOf(getPartitionKey()), holdings.getFirst().slot().partitionCount())
+        ? new Partitioner(query.groupBy().indexOf(getPartitionKey()), getPartitionCount())
         : new Partitioner(Partitioner.ALL_KEYS, 1);
+  }
+
+  /** Counts the partitions of a partitioned layer, including those that a filter excludes. */
+  int getPartitionCount() {
+    return holdings.getFirst().slot().partitionCount();
   }
 
   /** Returns the partition of {@link #createPartitioner} that the slot at {@code index} has. */

@@ -101,8 +101,8 @@ final class TableProtocol {
     FINISH,
     /** Like {@link #FINISH}, with an exact number of omitted groups. */
     FINISH_AND_COUNT,
-    /** Returns the selection with only a 64-bit hash of each group's first key. */
-    HASH_KEYS
+    /** Returns a 64-bit hash of each value that the partitioner's key can have. */
+    HASH_VALUES
   }
 
   /**
@@ -110,7 +110,7 @@ final class TableProtocol {
    *
    * @param digestsByDay the sums of the shards' digests, which the tables of {@code spans} must
    *     have
-   * @param partitioner null unless the action is {@link Action#STORE}
+   * @param partitioner null unless the action is {@link Action#STORE} or {@link Action#HASH_VALUES}
    * @param priorCostMs the thread time that the report has taken on such a node before. A long
    *     exchange would otherwise look like many cheap reports.
    */

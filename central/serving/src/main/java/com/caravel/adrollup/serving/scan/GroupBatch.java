@@ -1,11 +1,11 @@
 package com.caravel.adrollup.serving.scan;
 
-import java.util.stream.IntStream;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.HashPredicate;
 import com.caravel.adrollup.serving.table.Block;
 import com.caravel.adrollup.serving.table.Leaf;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -96,6 +96,12 @@ public final class TableEngine implements TableScanner {
                 : runScan(input, job));
   }
 
+  @Override
+  public Optional<PartialResult> listValues(
+      ReportQuery query, int keyIndex, List<TableRead> reads, int maxCount) {
+    return KeyValues.listValues(query, keyIndex, reads, maxCount, unions);
+  }
+
   /** Runs on a pool thread. */
   private CompletableFuture<PartialResult> runScan(ScanInput input, Job job) {
     ReportQuery adapted = input.query();

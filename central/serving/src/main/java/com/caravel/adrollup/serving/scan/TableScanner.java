@@ -5,6 +5,7 @@ import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.schedule.Job;
 import com.caravel.adrollup.model.query.ReportQuery;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs reports on the serving tables of one node. Thread-safe. */
@@ -24,4 +25,13 @@ public interface TableScanner {
       List<TableRead> reads,
       List<PartialResult> deltas,
       Job job);
+
+  /**
+   * Returns, as one key without sums, at least the values that the groups of {@code reads} have for
+   * a dimension of {@code group_by}. It reads only dictionaries. Call it on a worker.
+   *
+   * @return nothing if there are more than {@code maxCount}
+   */
+  Optional<PartialResult> listValues(
+      ReportQuery query, int keyIndex, List<TableRead> reads, int maxCount);
 }

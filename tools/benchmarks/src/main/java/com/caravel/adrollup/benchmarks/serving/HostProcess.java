@@ -85,7 +85,10 @@ final class HostProcess implements AutoCloseable {
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", classPath, HostedNodes.class.getName()));
     command.addAll(arguments);
-    process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.appendTo(logFile.toFile())).start();
+    process =
+        new ProcessBuilder(command)
+            .redirectError(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
+            .start();
     counters = Path.of("/proc", Long.toString(process.pid()));
     BufferedReader output = process.inputReader();
     for (String line = "-"; !line.isEmpty(); ) {

@@ -27,7 +27,10 @@ final class HostedCluster implements AutoCloseable {
         Stream<String> position = Stream.of(index, processCount).map(Object::toString);
         processes.add(
             new HostProcess(
-                release, jvmOptions, Stream.concat(position, arguments.stream()).toList(), logFile));
+                release,
+                jvmOptions,
+                Stream.concat(position, arguments.stream()).toList(),
+                logFile));
       }
     } catch (IOException e) {
       close();

@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * Runs every n-th node of a cluster in one JVM, where they share compiled code, until its input ends. It
- * also runs with the jars of release 0.3.0, so it may call only methods that those have.
+ * Runs every n-th node of a cluster in one JVM, where they share compiled code, until its input
+ * ends. It also runs with the jars of release 0.3.0, so it may call only methods that those have.
  */
 final class HostedNodes {
   private HostedNodes() {}

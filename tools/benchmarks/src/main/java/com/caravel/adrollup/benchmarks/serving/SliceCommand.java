@@ -210,7 +210,8 @@ public final class SliceCommand implements Callable<Integer> {
     List<String> options = Stream.concat(JVM_OPTIONS.stream(), jvmOptions.stream()).toList();
     Result result;
     try (HostedCluster host =
-            new HostedCluster(home, processCount, options, arguments, directory.resolve(name + ".log"));
+            new HostedCluster(
+                home, processCount, options, arguments, directory.resolve(name + ".log"));
         ClusterClient client = new ClusterClient(ClusterFile.read(root))) {
       SliceRun run = new SliceRun(host, client, days, concurrency);
       if (!Files.exists(loadedFile)) {
@@ -243,8 +244,8 @@ public final class SliceCommand implements Callable<Integer> {
   }
 
   /** Runs {@code count} queries of each class from {@code firstIndex}, after a warm-up. */
-  private static Map<QueryClass, SliceRun.Phase> runPhases(
-      SliceRun run, long firstIndex, int count) throws IOException, InterruptedException {
+  private static Map<QueryClass, SliceRun.Phase> runPhases(SliceRun run, long firstIndex, int count)
+      throws IOException, InterruptedException {
     Map<QueryClass, SliceRun.Phase> phases = new TreeMap<>();
     HostProcess.Usage idle = run.measureIdleUsage();
     for (QueryClass queryClass : CLASSES) {

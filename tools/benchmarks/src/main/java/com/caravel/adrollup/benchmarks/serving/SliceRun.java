@@ -36,7 +36,11 @@ final class SliceRun {
 
   /** One report. {@code rowsHash} is that of its rows' JSON, or the error after a "!". */
   record Answer(
-      JsonNode request, double latencyMs, String rowsHash, long tableRowCount, long shardRowCount) {}
+      JsonNode request,
+      double latencyMs,
+      String rowsHash,
+      long tableRowCount,
+      long shardRowCount) {}
 
   /** The reports of one class. CPU times are per report, and without those of an idle cluster. */
   record Phase(List<Answer> answers, double cpuMs, double reportThreadCpuMs, double readBytes) {}
@@ -140,7 +144,8 @@ final class SliceRun {
           stats.path("serving_rows_scanned").asLong(),
           stats.path("raw_rows_scanned").asLong() + stats.path("rollup_rows_scanned").asLong());
     } catch (ApiException e) {
-      return new Answer(request, (System.nanoTime() - startNanos) / 1e6, "!" + e.getMessage(), 0, 0);
+      return new Answer(
+          request, (System.nanoTime() - startNanos) / 1e6, "!" + e.getMessage(), 0, 0);
     }
   }
 }
