@@ -2,56 +2,86 @@ package com.caravel.adrollup.store.row;
 
 import java.util.Arrays;
 
-/** Sorts keys together with their row references. */
+/**
+ * Sorts keys together with their row references. The JDK's sort of longs uses SIMD instructions on
+ * few processors, and takes two to four times as long on the others. Not thread-safe.
+ */
 public final class KeySorter {
-  private KeySorter() {}
+  /** Ranges of up to this length are left to an insertion sort. */
+  private static final int MAX_INSERTED_COUNT = 24;
 
-  /**
-   * Sorts [start, end) of both arrays by key. Each key is packed with its position into one long,
-   * so that the JDK's SIMD sort applies; a key range too wide for that is halved first.
-   */
+  /** A pass has at most this many bits, so that the ends of its buckets stay in the cache. */
+  private static final int MAX_DIGIT_BITS = 11;
+
+  private final long[] keys;
+  private final int[] references;
+  private final long[] copiedKeys;
+  private final int[] copiedReferences;
+
+  private KeySorter(long[] keys, int[] references, int count) {
+    this.keys = keys;
+    this.references = references;
+    copiedKeys = new long[count];
+    copiedReferences = new int[count];
+  }
+
+  /** Sorts [start, end) of both arrays by key. Rows with equal keys keep their order. */
   public static void sortRows(long[] keys, int[] references, int start, int end) {
+    if (end - start > MAX_INSERTED_COUNT) {
+      new KeySorter(keys, references, end - start).distributeRows(start, end);
+    }
+    for (int index = start + 1; index < end; index++) {
+      long key = keys[index];
+      if (key < keys[index - 1]) {
+        int reference = references[index];
+        int position = index;
+        for (; position > start && key < keys[position - 1]; position--) {
+          keys[position] = keys[position - 1];
+          references[position] = references[position - 1];
+        }
+        keys[position] = key;
+        references[position] = reference;
+      }
+    }
+  }
+
+  /** Divides [start, end) by the leading bits of its keys, until each bucket is short or uniform. */
+  private void distributeRows(int start, int end) {
     long minKey = Long.MAX_VALUE;
     long maxKey = Long.MIN_VALUE;
     for (int index = start; index < end; index++) {
       minKey = Math.min(minKey, keys[index]);
       maxKey = Math.max(maxKey, keys[index]);
     }
-    if (minKey >= maxKey) {
+    if (minKey == maxKey) {
       return;
     }
-    int positionBits = Integer.SIZE - Integer.numberOfLeadingZeros(end - start - 1);
-    if (Long.numberOfLeadingZeros(maxKey - minKey) <= positionBits) {
-      int middle = partitionRows(keys, references, start, end, minKey + ((maxKey - minKey) >>> 1));
-      sortRows(keys, references, start, middle);
-      sortRows(keys, references, middle, end);
-      return;
-    }
+    int count = end - start;
+    int digitBits = Math.min(MAX_DIGIT_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(count));
+    // The range may wrap; it is correct as an unsigned number.
+    int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(maxKey - minKey) - digitBits);
+    int[] bucketEnds = new int[(int) ((maxKey - minKey) >>> shift) + 2];
     for (int index = start; index < end; index++) {
-      keys[index] = ((keys[index] - minKey) << positionBits) | (index - start);
+      bucketEnds[(int) ((keys[index] - minKey) >>> shift) + 1]++;
     }
-    Arrays.sort(keys, start, end);
-    int[] unsortedReferences = Arrays.copyOfRange(references, start, end);
-    for (int index = start; index < end; index++) {
-      references[index] = unsortedReferences[(int) (keys[index] & ((1L << positionBits) - 1))];
-      keys[index] = (keys[index] >>> positionBits) + minKey;
+    for (int bucket = 0, sum = start; bucket < bucketEnds.length; bucket++) {
+      sum += bucketEnds[bucket];
+      bucketEnds[bucket] = sum;
+    }
+    System.arraycopy(keys, start, copiedKeys, 0, count);
+    System.arraycopy(references, start, copiedReferences, 0, count);
+    for (int index = 0; index < count; index++) {
+      int position = bucketEnds[(int) ((copiedKeys[index] - minKey) >>> shift)]++;
+      keys[position] = copiedKeys[index];
+      references[position] = copiedReferences[index];
+    }
+    int bucketStart = start;
+    for (int bucketEnd : bucketEnds) {
+      if (bucketEnd - bucketStart > MAX_INSERTED_COUNT) {
+        distributeRows(bucketStart, bucketEnd);
+      }
+      bucketStart = bucketEnd;
     }
   }
 
-  /**
-   * Moves the rows with keys up to pivot before the others, and returns the first of the others.
-   */
-  private static int partitionRows(long[] keys, int[] references, int start, int end, long pivot) {
-    int middle = start;
-    for (int index = start; index < end; index++) {
-      long key = keys[index];
-      int reference = references[index];
-      keys[index] = keys[middle];
-      references[index] = references[middle];
-      keys[middle] = key;
-      references[middle] = reference;
-      middle += key <= pivot ? 1 : 0;
-    }
-    return middle;
-  }
 }
