@@ -24,22 +24,21 @@ public final class BatchPreparer {
   private int[] selectedRows = {};
   private long[] scratchWords = {};
 
-  private BatchPreparer(StoreView view, List<ArchivedCopies> archivedCopies) {
+  private BatchPreparer(StoreView view, DaySegments days, List<ArchivedCopies> archivedCopies) {
     this.archivedCopies = archivedCopies;
     this.view = view;
-    filterSearch = new FilterSearch(view.version());
+    filterSearch = new FilterSearch(days);
   }
 
   /**
-   * Returns the chunks of each group of batches, prepared against view, whose version the caller
-   * keeps pinned. No chunk has rows of two groups. Archived segments are not read; archivedCopies
+   * Returns the chunks of each group of batches, prepared against view, whose version the caller keeps pinned and days lists. No chunk has rows of two groups. Archived segments are not read; archivedCopies
    * has their rows. The chunks may have pending lookups; see {@link SegmentLookups#takeLookups}.
    */
   public static List<List<PreparedChunk>> prepareBatches(
-      StoreView view, List<ArchivedCopies> archivedCopies, List<List<EventBatch>> groups) {
+      StoreView view, DaySegments days, List<ArchivedCopies> archivedCopies, List<List<EventBatch>> groups) {
     List<List<PreparedChunk>> chunksByGroup = new ArrayList<>();
     List<PreparedChunk> chunks = new ArrayList<>();
-    BatchPreparer preparer = new BatchPreparer(view, archivedCopies);
+    BatchPreparer preparer = new BatchPreparer(view, days, archivedCopies);
     for (List<EventBatch> group : groups) {
       chunksByGroup.add(preparer.prepareGroup(group));
       chunks.addAll(chunksByGroup.getLast());

@@ -1,4 +1,6 @@
 package com.caravel.adrollup.store.fold;
+import java.util.Arrays;
+import com.caravel.adrollup.store.segment.FilterProbes;
 
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.row.KeySorter;
@@ -160,19 +162,26 @@ public final class SegmentLookups {
 
   /** Looks up the candidates [start, end), which share a sort key, by their body hashes. */
   private void searchBodies(CopyFinder finder, int start, int end) {
-    IdentityFilter filter =
-        segment.getBodyLayout() == BodyLayout.INDEXED ? segment.openFilter() : null;
-    long[] bodyHashes = new long[end - start];
-    int[] candidates = new int[end - start];
-    int candidateCount = 0;
-    for (int index = start; index < end; index++) {
-      long bodyHash = chunks[order[index]].bodyHashes[rows[order[index]]];
-      if (filter == null || filter.mayContain(bodyHash)) {
-        bodyHashes[candidateCount] = bodyHash;
-        candidates[candidateCount++] = order[index];
-      }
+    long[] timesMs = new long[end - start];
+    long[] allBodyHashes = new long[end - start];
+    Arrays.fill(timesMs, keys[start] >> RowBuffer.KEY_HASH_BITS);
+    Arrays.setAll(allBodyHashes, index -> chunks[order[start + index]].bodyHashes[rows[order[start + index]]]);
+    FilterProbes probes = new FilterProbes();
+    probes.setProbes(timesMs, allBodyHashes, timesMs.length);
+    int[] candidates =
+        probes.findCandidates(
+            segment.getBodyLayout() == BodyLayout.INDEXED ? segment.getFilter() : null,
+            0,
+            Long.MAX_VALUE,
+            _ -> true);
+    int candidateCount = candidates.length;
+    long[] bodyHashes = new long[candidateCount];
+    for (int index = 0; index < candidateCount; index++) {
+      bodyHashes[index] = allBodyHashes[candidates[index]];
+      candidates[index] = order[start + candidates[index]];
     }
-    KeySorter.sortRows(bodyHashes, candidates, 0, candidateCount);
+
+KeySorter.sortRows(bodyHashes, candidates, 0, candidateCount);
     RowBuffer copies = new RowBuffer(segment.getIdWordCount(), 1);
     for (int index = 0; index < candidateCount; index++) {
       if (index == 0 || bodyHashes[index] != bodyHashes[index - 1]) {

@@ -1,4 +1,8 @@
 package com.caravel.adrollup.store.lifecycle;
+import com.caravel.adrollup.store.version.Version;
+import java.lang.ref.WeakReference;
+import org.jspecify.annotations.Nullable;
+import com.caravel.adrollup.store.fold.DaySegments;
 
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.batch.EventBatch;
@@ -43,7 +47,9 @@ final class FoldExecutor {
   private final StoreState state;
   private volatile FoldResult totals = FoldResult.EMPTY;
   private long copySum;
-  private long conflictLogSecond;
+  /** Weak, so that an idle store does not keep the objects of replaced files. */
+private WeakReference<DaySegments> lastDays = new WeakReference<>(null);
+private long conflictLogSecond;
   private int loggedConflictCount;
 
   FoldExecutor(StoreState state) {
@@ -79,8 +85,9 @@ final class FoldExecutor {
   private CompletableFuture<Outcome> foldBatches(
       StoreView view, List<FoldRequest> requests, List<List<EventBatch>> groups) {
     EventLoop loop = state.getLoop();
+DaySegments days = listSegments(view.version());
 
-    List<List<List<EventBatch>>> tasks = divideGroups(groups);
+List<List<List<EventBatch>>> tasks = divideGroups(groups);
     List<ArchivedCopies> copies =
         requests.stream()
             .map(FoldRequest::archivedCopies)
@@ -90,7 +97,7 @@ final class FoldExecutor {
       return loop.offload(
           WorkerPool.FOLD,
           () -> {
-            List<List<PreparedChunk>> chunks = BatchPreparer.prepareBatches(view, copies, groups);
+            List<List<PreparedChunk>> chunks = BatchPreparer.prepareBatches(view, days, copies, groups);
             SegmentLookups.takeLookups(concatenateLists(chunks), 1).forEach(Runnable::run);
             return insertChunks(view, requests, chunks);
           });
@@ -101,11 +108,20 @@ final class FoldExecutor {
                     task ->
                         loop.offload(
                             WorkerPool.FOLD,
-                            () -> BatchPreparer.prepareBatches(view, copies, task)))
+                            () -> BatchPreparer.prepareBatches(view, days, copies, task)))
                 .toList())
         .thenCompose(results -> finishLookups(concatenateLists(results)))
         .thenCompose(
             chunks -> loop.offload(WorkerPool.FOLD, () -> insertChunks(view, requests, chunks)));
+  }
+
+  private DaySegments listSegments(Version version) {
+    DaySegments days = lastDays.get();
+    if (days == null || !days.hasVersion(version)) {
+      days = new DaySegments(version);
+      lastDays = new WeakReference<>(days);
+    }
+    return days;
   }
 
   /** Completes with chunksByGroup once none of them has a pending lookup. */

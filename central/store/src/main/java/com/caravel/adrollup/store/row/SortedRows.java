@@ -14,6 +14,13 @@ public interface SortedRows {
 
   long readTimeMs(int row);
 
+  /** Copies the event times of count rows from startRow to the start of target. */
+  default void readEventTimes(int startRow, int count, long[] target) {
+    for (int row = 0; row < count; row++) {
+      target[row] = readTimeMs(startRow + row);
+    }
+  }
+
   /** Returns true only if the superseded rows of each sort key ascend by their body hashes. */
   default boolean hasBodyOrder() {
     return false;

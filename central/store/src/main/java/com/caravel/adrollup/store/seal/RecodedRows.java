@@ -59,7 +59,11 @@ final class RecodedRows implements SortedRows {
   }
 
   @Override
-  public int findRow(int startRow, int endRow, long timeMs) {
+  public void readEventTimes(int startRow, int count, long[] target) {
+    source.readEventTimes(startRow, count, target);
+  }
+
+  @Override public int findRow(int startRow, int endRow, long timeMs) {
     return source.findRow(startRow, endRow, timeMs);
   }
 

@@ -1,4 +1,5 @@
 package com.caravel.adrollup.store.seal;
+import com.caravel.adrollup.store.segment.FilterProbes;
 
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
@@ -21,7 +22,8 @@ final class SegmentVerifier {
   private final SegmentMetadata metadata;
   private final RowBuffer block;
   private final long[] hashes = new long[Table.BLOCK_ROW_COUNT];
-  private final int[] positions = new int[Table.BLOCK_ROW_COUNT];
+  private final long[] timesMs = new long[Table.BLOCK_ROW_COUNT];
+private final FilterProbes probes = new FilterProbes();
   private final int[] advertiserCodes = new int[Table.BLOCK_ROW_COUNT];
   private final DigestAccumulator digests = new DigestAccumulator();
   private final DigestAccumulator supersededAdjustments = new DigestAccumulator();
@@ -86,7 +88,7 @@ final class SegmentVerifier {
   }
 
   private void verifyBlock(int sectionId) {
-    IdentityFilter filter = segment.openFilter();
+    IdentityFilter filter = segment.getFilter();
     int rowCount = block.getRowCount();
     for (int row = 0; row < rowCount; row++) {
       advertiserCodes[row] = block.getTupleCode(row, DimensionGroup.AD.getIndex());
@@ -94,11 +96,9 @@ final class SegmentVerifier {
     segment
         .getDictionary()
         .projectCodes(Dimension.ADVERTISER, advertiserCodes, rowCount, advertiserCodes);
-    Arrays.setAll(positions, row -> row);
-    checkCondition(
-        filter == null || filter.retainCandidates(hashes, positions, rowCount) == rowCount,
-        "filter");
-    int group = Sections.getCancellationGroup(sectionId);
+    
+
+int group = Sections.getCancellationGroup(sectionId);
     for (int row = 0; row < rowCount; row++) {
       long key = RowBuffer.createSortKey(block.getTimeMs(row), hashes[row]);
       checkCondition(key >= previousKey, "row order");
@@ -120,6 +120,9 @@ final class SegmentVerifier {
         block.getTimeMs(0) >= metadata.minTimeMs()
             && block.getTimeMs(rowCount - 1) <= metadata.maxTimeMs(),
         "time range");
+    block.readColumn(RowBuffer.TIME_WORD, timesMs);
+    probes.setProbes(timesMs, hashes, rowCount);
+    checkCondition(filter == null || probes.areAllCandidates(filter), "filter");
   }
 
   private void checkCondition(boolean condition, String structure) {

@@ -21,7 +21,9 @@ public enum BodyLayout {
 
   /** Determines the layout from the rows. */
   public static BodyLayout readLayout(Segment segment) {
-    IdentityFilter filter = segment.openFilter();
+    IdentityFilter filter = segment.getFilter();
+FilterProbes probes = new FilterProbes();
+long[] timesMs = new long[Table.BLOCK_ROW_COUNT];
     boolean isInFilter = true;
     RowBuffer rows = new RowBuffer(segment.getIdWordCount(), 0);
     long[] hashes = new long[Table.BLOCK_ROW_COUNT];
@@ -38,10 +40,13 @@ public enum BodyLayout {
           if (key == previousKey && hashes[row] < previousHash) {
             return UNORDERED;
           }
-          isInFilter = isInFilter && filter != null && filter.mayContain(hashes[row]);
+          
           previousKey = key;
           previousHash = hashes[row];
         }
+        rows.readColumn(RowBuffer.TIME_WORD, timesMs);
+        probes.setProbes(timesMs, hashes, rows.getRowCount());
+        isInFilter = isInFilter && filter != null && probes.areAllCandidates(filter);
       }
     }
     return isInFilter ? INDEXED : ORDERED;

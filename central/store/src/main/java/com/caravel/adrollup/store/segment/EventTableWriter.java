@@ -101,7 +101,7 @@ final class EventTableWriter {
   private void writePendingRows() throws IOException {
     int count = pendingRows.getRowCount();
     IdentityHasher.hashRows(pendingRows, advertisers);
-    filter.addHashes(advertisers, count);
+    filter.addHashes(pendingRows, advertisers);
     copyColumn(RowBuffer.COST_WORD, Columns.COST);
     copyColumn(RowBuffer.REVENUE_WORD, Columns.REVENUE);
     for (int index = 0; index < pendingRows.getIdWordCount(); index++) {

@@ -46,6 +46,7 @@ public final class Segment {
   private final SegmentMetadata metadata;
   private final EventTable rows;
   private final Table sections;
+private final @Nullable IdentityFilter filter;
   private final DeclaredColumns declaredColumns;
   private @Nullable BodyLayout bodyLayout;
   private volatile @Nullable SavedTimeIndex savedTimeIndex;
@@ -65,7 +66,8 @@ public final class Segment {
     declaredColumns = metadata.declared().toRowColumns();
     bodyLayout = metadata.bodyLayout();
     sections = Table.openDirectory(file.getSource(), metadata.sections());
-    // Lookups and plans read the block index, the sections and the filter.
+    filter = metadata.filterChecksumOffset() == 0 ? null : new IdentityFilter(file.getSource(), metadata.filterOffset(), metadata.filterWordCount(), metadata.filterChecksumOffset(), metadata.filterBuckets());
+// Lookups and plans read the block index, the sections and the filter.
     file.markHotIfOpen(rows.table().getIndexOffset(), metadata.maxTimeMs());
   }
 
@@ -108,21 +110,12 @@ public final class Segment {
     return rows.dictionary();
   }
 
-  /**
-   * Returns the filter for use by one thread, or null if it cannot be verified. Lookups must then
-   * read the rows.
-   */
-  public @Nullable IdentityFilter openFilter() {
-    return metadata.filterChecksumOffset() == 0
-        ? null
-        : new IdentityFilter(
-            file.getSource(),
-            metadata.filterOffset(),
-            metadata.filterWordCount(),
-            metadata.filterChecksumOffset());
+  /** Returns the filter, or null if it cannot be verified. Lookups must then read the rows. */
+  public @Nullable IdentityFilter getFilter() {
+    return filter;
   }
 
-  /** Unless the footer has the layout, the first call reads all superseded rows that are local. */
+/** Unless the footer has the layout, the first call reads all superseded rows that are local. */
   public synchronized BodyLayout getBodyLayout() {
     if (bodyLayout == null) {
       bodyLayout = isArchived() ? BodyLayout.UNORDERED : BodyLayout.readLayout(this);

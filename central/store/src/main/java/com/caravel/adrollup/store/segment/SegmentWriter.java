@@ -71,10 +71,9 @@ public final class SegmentWriter {
     hashes = new long[(int) Math.min(maxRowCount, Table.BLOCK_ROW_COUNT)];
     block = new RowBuffer(idWordCount, declaredColumns, hashes.length);
     // A child shard has half of its parent's rows.
-    filter =
-        new FilterBuilder(
-            range.equals(HashRange.FULL) ? maxRowCount : Math.ceilDiv(maxRowCount, 2));
-    table = new EventTableWriter(idWordCount, declaredColumns, maxRowCount, filter);
+    filter = new FilterBuilder(runs, range.equals(HashRange.FULL) ? 1 : 2);
+
+table = new EventTableWriter(idWordCount, declaredColumns, maxRowCount, filter);
   }
 
   /**
@@ -125,15 +124,14 @@ public final class SegmentWriter {
     TableLocation sectionLocation =
         TableWriter.writeRows(sink, Segment.SECTION_COLUMN_COUNT, sectionEntries);
     long filterOffset = sink.getPosition();
-    long filterChecksumOffset = filter.writeFilter(sink);
+    long filterChecksumOffset = filter.writeWords(sink);
     return new SegmentMetadata(
         rowLocation,
         sectionLocation,
         sectionEntries.isEmpty() ? 0 : (int) sectionEntries.getLast()[0],
         filterOffset,
         filter.getWordCount(),
-        filterChecksumOffset,
-        minTimeMs,
+        filterChecksumOffset, filter.writeBuckets(sink), minTimeMs,
         maxTimeMs,
         eventCount,
         retractionCount,
@@ -244,7 +242,7 @@ public final class SegmentWriter {
     if (Sections.isSuperseded(sectionId)) {
       block.computeIdentityHashes(advertiser, hashes);
       supersededAdjustments.addSupersededAdjustments(block, hashes, dictionary, sectionId);
-      filter.addHashes(hashes, count);
+      filter.addHashes(block, hashes);
     }
     if (computesDigests) {
       block.computeIdentityHashes(advertiser, hashes);

@@ -57,7 +57,11 @@ final class SortedSegmentRows implements SortedRows {
   }
 
   @Override
-  public int findRow(int startRow, int endRow, long timeMs) {
+  public void readEventTimes(int startRow, int count, long[] target) {
+    table.readLongs(buffers, Columns.TIME, startRow, count, target);
+  }
+
+  @Override public int findRow(int startRow, int endRow, long timeMs) {
     return table.findRowInBounds(
         buffers, startRow, endRow, timeMs, source.minTimeMs(), source.maxTimeMs());
   }
@@ -97,7 +101,7 @@ final class SortedSegmentRows implements SortedRows {
 
   @Override
   public void readTimes(int startRow, int count, long[] eventTimesMs, long[] savedTimesMs) {
-    table.readLongs(buffers, Columns.TIME, startRow, count, eventTimesMs);
+    readEventTimes(startRow, count, eventTimesMs);
     readSavedTimeColumn(startRow, count, savedTimesMs);
     for (int row = 0; row < count; row++) {
       savedTimesMs[row] = Columns.decodeSavedTime(savedTimesMs[row], eventTimesMs[row]);
