@@ -32,7 +32,7 @@ final class SqlServer implements AutoCloseable {
     try {
       listener.setReuseAddress(true);
       listener.bind(address, ACCEPT_QUEUE_SIZE);
-      listener.setSoTimeout((int) CHECK_INTERVAL.toMillis());
+
     } catch (IOException e) {
       listener.close();
       throw new IOException(
@@ -62,6 +62,8 @@ final class SqlServer implements AutoCloseable {
       threadsByChannel.keySet().forEach(MessageChannel::closeIfOverdue);
       try {
         if (threadsByChannel.size() < services.connections().getMaxCount() + MAX_LOGIN_COUNT) {
+          // Only this thread adds connections, so without any it has nothing to check.
+          listener.setSoTimeout(threadsByChannel.isEmpty() ? 0 : (int) CHECK_INTERVAL.toMillis());
           startConnection(new MessageChannel(listener.accept()));
           continue;
         }

@@ -38,7 +38,8 @@ public final class DataFile {
   static final int STUB_MAGIC = 0x53524441;
 
   /**
-   * The version of new segments. Version 5 added their filters' checksums, and 6 their buckets, and declared fields.
+   * The version of new segments. Version 5 added their filters' checksums, and 6 their buckets, and
+   * declared fields.
    */
   public static final int MAX_FORMAT_VERSION = 6;
 

@@ -31,11 +31,16 @@ public final class BatchPreparer {
   }
 
   /**
-   * Returns the chunks of each group of batches, prepared against view, whose version the caller keeps pinned and days lists. No chunk has rows of two groups. Archived segments are not read; archivedCopies
-   * has their rows. The chunks may have pending lookups; see {@link SegmentLookups#takeLookups}.
+   * Returns the chunks of each group of batches, prepared against view, whose version the caller
+   * keeps pinned and days lists. No chunk has rows of two groups. Archived segments are not read;
+   * archivedCopies has their rows. The chunks may have pending lookups; see {@link
+   * SegmentLookups#takeLookups}.
    */
   public static List<List<PreparedChunk>> prepareBatches(
-      StoreView view, DaySegments days, List<ArchivedCopies> archivedCopies, List<List<EventBatch>> groups) {
+      StoreView view,
+      DaySegments days,
+      List<ArchivedCopies> archivedCopies,
+      List<List<EventBatch>> groups) {
     List<List<PreparedChunk>> chunksByGroup = new ArrayList<>();
     List<PreparedChunk> chunks = new ArrayList<>();
     BatchPreparer preparer = new BatchPreparer(view, days, archivedCopies);

@@ -20,7 +20,8 @@ public final class DaySegments {
    * @param maxTimeMs the latest of maxTimesMs, or Long.MIN_VALUE
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Day(List<Segment> segments, long[] minTimesMs, long[] maxTimesMs, long endMs, long maxTimeMs) {}
+  record Day(
+      List<Segment> segments, long[] minTimesMs, long[] maxTimesMs, long endMs, long maxTimeMs) {}
 
   private final Version version;
   private final Map<Long, Day> daysByStart = new ConcurrentHashMap<>();
@@ -34,7 +35,7 @@ public final class DaySegments {
     return otherVersion == version;
   }
 
-Day getDay(long timeMs) {
+  Day getDay(long timeMs) {
     return daysByStart.computeIfAbsent(Grain.DAY.getCellStart(timeMs), this::listDay);
   }
 
@@ -45,7 +46,8 @@ Day getDay(long timeMs) {
             .filter(segment -> !segment.isArchived())
             .sorted(Comparator.comparingLong(segment -> segment.getMetadata().minTimeMs()))
             .toList();
-    long[] maxTimesMs = segments.stream().mapToLong(segment -> segment.getMetadata().maxTimeMs()).toArray();
+    long[] maxTimesMs =
+        segments.stream().mapToLong(segment -> segment.getMetadata().maxTimeMs()).toArray();
     return new Day(
         segments,
         segments.stream().mapToLong(segment -> segment.getMetadata().minTimeMs()).toArray(),

@@ -1,16 +1,10 @@
 package com.caravel.adrollup.store.fold;
-import com.caravel.adrollup.store.segment.FilterProbes;
 
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.row.KeySorter;
-import com.caravel.adrollup.store.segment.AdvertiserRange;
-import com.caravel.adrollup.store.segment.IdentityFilter;
+import com.caravel.adrollup.store.segment.FilterProbes;
 import com.caravel.adrollup.store.segment.Segment;
-import com.caravel.adrollup.store.version.Version;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 
 /**
  * Finds the segments that may have the identities of a chunk's rows. It sorts the rows by time, so
@@ -53,14 +47,13 @@ final class FilterSearch {
     }
   }
 
-/** Selects all rows but the fresh ones, which follow the segments of the chunk's last day. */
+  /** Selects all rows but the fresh ones, which follow the segments of the chunk's last day. */
   private int selectRows(PreparedChunk chunk) {
     int rowCount = chunk.hashes.length;
     if (rows.length < rowCount) {
       rows = new int[rowCount];
       timesMs = new long[rowCount];
       hashes = new long[rowCount];
-      
     }
     long lastTimeMs = Long.MIN_VALUE;
     for (int row = 0; row < rowCount; row++) {
@@ -91,5 +84,4 @@ final class FilterSearch {
       chunk.pendingLookups.add(new SegmentLookups.Candidates(chunk, segment, candidates));
     }
   }
-
 }

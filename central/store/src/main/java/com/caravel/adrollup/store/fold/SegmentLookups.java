@@ -1,6 +1,4 @@
 package com.caravel.adrollup.store.fold;
-import java.util.Arrays;
-import com.caravel.adrollup.store.segment.FilterProbes;
 
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.row.KeySorter;
@@ -8,9 +6,10 @@ import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.BodyLayout;
 import com.caravel.adrollup.store.segment.CopyFinder;
-import com.caravel.adrollup.store.segment.IdentityFilter;
+import com.caravel.adrollup.store.segment.FilterProbes;
 import com.caravel.adrollup.store.segment.Segment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -165,7 +164,9 @@ public final class SegmentLookups {
     long[] timesMs = new long[end - start];
     long[] allBodyHashes = new long[end - start];
     Arrays.fill(timesMs, keys[start] >> RowBuffer.KEY_HASH_BITS);
-    Arrays.setAll(allBodyHashes, index -> chunks[order[start + index]].bodyHashes[rows[order[start + index]]]);
+    Arrays.setAll(
+        allBodyHashes,
+        index -> chunks[order[start + index]].bodyHashes[rows[order[start + index]]]);
     FilterProbes probes = new FilterProbes();
     probes.setProbes(timesMs, allBodyHashes, timesMs.length);
     int[] candidates =
@@ -181,7 +182,7 @@ public final class SegmentLookups {
       candidates[index] = order[start + candidates[index]];
     }
 
-KeySorter.sortRows(bodyHashes, candidates, 0, candidateCount);
+    KeySorter.sortRows(bodyHashes, candidates, 0, candidateCount);
     RowBuffer copies = new RowBuffer(segment.getIdWordCount(), 1);
     for (int index = 0; index < candidateCount; index++) {
       if (index == 0 || bodyHashes[index] != bodyHashes[index - 1]) {

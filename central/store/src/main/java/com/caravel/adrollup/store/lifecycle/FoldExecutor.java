@@ -1,8 +1,4 @@
 package com.caravel.adrollup.store.lifecycle;
-import com.caravel.adrollup.store.version.Version;
-import java.lang.ref.WeakReference;
-import org.jspecify.annotations.Nullable;
-import com.caravel.adrollup.store.fold.DaySegments;
 
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.batch.EventBatch;
@@ -12,15 +8,18 @@ import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.store.fold.ArchivedCopies;
 import com.caravel.adrollup.store.fold.BatchPreparer;
 import com.caravel.adrollup.store.fold.ChunkInserter;
+import com.caravel.adrollup.store.fold.DaySegments;
 import com.caravel.adrollup.store.fold.PreparedChunk;
 import com.caravel.adrollup.store.fold.SegmentLookups;
 import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.version.Progress;
 import com.caravel.adrollup.store.version.StoreView;
+import com.caravel.adrollup.store.version.Version;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.WorkerPool;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -47,9 +46,11 @@ final class FoldExecutor {
   private final StoreState state;
   private volatile FoldResult totals = FoldResult.EMPTY;
   private long copySum;
+
   /** Weak, so that an idle store does not keep the objects of replaced files. */
-private WeakReference<DaySegments> lastDays = new WeakReference<>(null);
-private long conflictLogSecond;
+  private WeakReference<DaySegments> lastDays = new WeakReference<>(null);
+
+  private long conflictLogSecond;
   private int loggedConflictCount;
 
   FoldExecutor(StoreState state) {
@@ -85,9 +86,9 @@ private long conflictLogSecond;
   private CompletableFuture<Outcome> foldBatches(
       StoreView view, List<FoldRequest> requests, List<List<EventBatch>> groups) {
     EventLoop loop = state.getLoop();
-DaySegments days = listSegments(view.version());
+    DaySegments days = listSegments(view.version());
 
-List<List<List<EventBatch>>> tasks = divideGroups(groups);
+    List<List<List<EventBatch>>> tasks = divideGroups(groups);
     List<ArchivedCopies> copies =
         requests.stream()
             .map(FoldRequest::archivedCopies)
@@ -97,7 +98,8 @@ List<List<List<EventBatch>>> tasks = divideGroups(groups);
       return loop.offload(
           WorkerPool.FOLD,
           () -> {
-            List<List<PreparedChunk>> chunks = BatchPreparer.prepareBatches(view, days, copies, groups);
+            List<List<PreparedChunk>> chunks =
+                BatchPreparer.prepareBatches(view, days, copies, groups);
             SegmentLookups.takeLookups(concatenateLists(chunks), 1).forEach(Runnable::run);
             return insertChunks(view, requests, chunks);
           });

@@ -1,7 +1,5 @@
 package com.caravel.adrollup.store.row;
 
-import java.util.Arrays;
-
 /**
  * Sorts keys together with their row references. The JDK's sort of longs uses SIMD instructions on
  * few processors, and takes two to four times as long on the others. Not thread-safe.
@@ -45,7 +43,9 @@ public final class KeySorter {
     }
   }
 
-  /** Divides [start, end) by the leading bits of its keys, until each bucket is short or uniform. */
+  /**
+   * Divides [start, end) by the leading bits of its keys, until each bucket is short or uniform.
+   */
   private void distributeRows(int start, int end) {
     long minKey = Long.MAX_VALUE;
     long maxKey = Long.MIN_VALUE;
@@ -83,5 +83,4 @@ public final class KeySorter {
       bucketStart = bucketEnd;
     }
   }
-
 }

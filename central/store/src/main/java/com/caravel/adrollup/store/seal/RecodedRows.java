@@ -63,7 +63,8 @@ final class RecodedRows implements SortedRows {
     source.readEventTimes(startRow, count, target);
   }
 
-  @Override public int findRow(int startRow, int endRow, long timeMs) {
+  @Override
+  public int findRow(int startRow, int endRow, long timeMs) {
     return source.findRow(startRow, endRow, timeMs);
   }
 

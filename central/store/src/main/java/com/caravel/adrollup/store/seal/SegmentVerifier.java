@@ -1,5 +1,4 @@
 package com.caravel.adrollup.store.seal;
-import com.caravel.adrollup.store.segment.FilterProbes;
 
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
@@ -11,10 +10,10 @@ import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.BodyLayout;
+import com.caravel.adrollup.store.segment.FilterProbes;
 import com.caravel.adrollup.store.segment.IdentityFilter;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.segment.SegmentMetadata;
-import java.util.Arrays;
 
 /** Recomputes from a segment's rows everything that lookups, scans and digests take on trust. */
 final class SegmentVerifier {
@@ -23,7 +22,7 @@ final class SegmentVerifier {
   private final RowBuffer block;
   private final long[] hashes = new long[Table.BLOCK_ROW_COUNT];
   private final long[] timesMs = new long[Table.BLOCK_ROW_COUNT];
-private final FilterProbes probes = new FilterProbes();
+  private final FilterProbes probes = new FilterProbes();
   private final int[] advertiserCodes = new int[Table.BLOCK_ROW_COUNT];
   private final DigestAccumulator digests = new DigestAccumulator();
   private final DigestAccumulator supersededAdjustments = new DigestAccumulator();
@@ -96,9 +95,8 @@ private final FilterProbes probes = new FilterProbes();
     segment
         .getDictionary()
         .projectCodes(Dimension.ADVERTISER, advertiserCodes, rowCount, advertiserCodes);
-    
 
-int group = Sections.getCancellationGroup(sectionId);
+    int group = Sections.getCancellationGroup(sectionId);
     for (int row = 0; row < rowCount; row++) {
       long key = RowBuffer.createSortKey(block.getTimeMs(row), hashes[row]);
       checkCondition(key >= previousKey, "row order");

@@ -22,8 +22,8 @@ public enum BodyLayout {
   /** Determines the layout from the rows. */
   public static BodyLayout readLayout(Segment segment) {
     IdentityFilter filter = segment.getFilter();
-FilterProbes probes = new FilterProbes();
-long[] timesMs = new long[Table.BLOCK_ROW_COUNT];
+    FilterProbes probes = new FilterProbes();
+    long[] timesMs = new long[Table.BLOCK_ROW_COUNT];
     boolean isInFilter = true;
     RowBuffer rows = new RowBuffer(segment.getIdWordCount(), 0);
     long[] hashes = new long[Table.BLOCK_ROW_COUNT];
@@ -40,7 +40,7 @@ long[] timesMs = new long[Table.BLOCK_ROW_COUNT];
           if (key == previousKey && hashes[row] < previousHash) {
             return UNORDERED;
           }
-          
+
           previousKey = key;
           previousHash = hashes[row];
         }

@@ -1,19 +1,20 @@
 package com.caravel.adrollup.store.segment;
-import org.jspecify.annotations.Nullable;
-import java.util.LongSummaryStatistics;
-import java.util.List;
-import java.util.Arrays;
-import com.caravel.adrollup.store.row.RowRun;
-import com.caravel.adrollup.store.row.RowBuffer;
-import com.caravel.adrollup.store.column.TableWriter;
-import com.caravel.adrollup.store.column.Table;
-import com.caravel.adrollup.store.column.ByteOutput;
-import com.caravel.adrollup.store.column.BitPacking;
-import com.caravel.adrollup.model.Checksums;
+
 import static com.caravel.adrollup.store.segment.IdentityFilter.LINE_WORD_COUNT;
 
+import com.caravel.adrollup.model.Checksums;
+import com.caravel.adrollup.store.column.BitPacking;
+import com.caravel.adrollup.store.column.ByteOutput;
 import com.caravel.adrollup.store.column.ByteSink;
+import com.caravel.adrollup.store.column.Table;
+import com.caravel.adrollup.store.column.TableWriter;
+import com.caravel.adrollup.store.row.RowBuffer;
+import com.caravel.adrollup.store.row.RowRun;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds an {@link IdentityFilter}. It buffers hashes by the part of the filter that they change,
@@ -55,12 +56,14 @@ final class FilterBuilder {
     }
     startMs = timesMs.getMin();
     long spanMs = timesMs.getCount() == 0 ? 0 : timesMs.getMax() - startMs;
-    int maxBucketCount = Math.clamp(RowRun.countRows(runs) / MIN_ROWS_PER_BUCKET, 1, MAX_BUCKET_COUNT);
+    int maxBucketCount =
+        Math.clamp(RowRun.countRows(runs) / MIN_ROWS_PER_BUCKET, 1, MAX_BUCKET_COUNT);
     widthBits = BitPacking.getBitWidth(spanMs / maxBucketCount);
     bounds = new int[getBucket(startMs + spanMs) + 2];
     countRows(runs);
     for (int bucket = 1; bucket < bounds.length; bucket++) {
-      bounds[bucket] = bounds[bucket - 1] + Math.ceilDiv(bounds[bucket], ROWS_PER_WORD * rowDivisor);
+      bounds[bucket] =
+          bounds[bucket - 1] + Math.ceilDiv(bounds[bucket], ROWS_PER_WORD * rowDivisor);
     }
     words = new long[bounds[bounds.length - 1]];
     partShift = Math.max(0, BitPacking.getBitWidth(words.length) - PART_BITS);
@@ -95,7 +98,8 @@ final class FilterBuilder {
     for (int row = 0; row < rows.getRowCount(); row++) {
       int bucket = getBucket(rows.getTimeMs(row));
       int word =
-          bounds[bucket] + IdentityFilter.getWordIndex(hashes[row], bounds[bucket + 1] - bounds[bucket]);
+          bounds[bucket]
+              + IdentityFilter.getWordIndex(hashes[row], bounds[bucket + 1] - bounds[bucket]);
       int part = word >>> partShift;
       pendingEntries[part * partCapacity + pendingCounts[part]] =
           ((long) word << Integer.SIZE) | (hashes[row] & 0xFFFFFFFFL);
@@ -148,5 +152,4 @@ final class FilterBuilder {
     }
     pendingCounts[part] = 0;
   }
-
 }

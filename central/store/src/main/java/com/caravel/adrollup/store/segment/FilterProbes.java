@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.segment;
 
 import static com.caravel.adrollup.store.segment.IdentityFilter.LINE_BYTES;
 import static com.caravel.adrollup.store.segment.IdentityFilter.LINE_WORD_COUNT;
+
 import com.caravel.adrollup.store.column.BlockCache;
 import com.caravel.adrollup.store.column.LittleEndian;
 import java.util.Arrays;
@@ -18,7 +19,9 @@ public final class FilterProbes {
   /** Few enough that their pages stay in the TLB between the prefetch and the test. */
   private static final int PREFETCH_COUNT = 64;
 
-  /** A whole bucket is read for at least this many probes, and this many lines per probe at most. */
+  /**
+   * A whole bucket is read for at least this many probes, and this many lines per probe at most.
+   */
   private static final int MIN_BULK_COUNT = 3;
 
   private final BlockCache cache = new BlockCache();
@@ -55,8 +58,8 @@ public final class FilterProbes {
   }
 
   /**
-   * Returns, in any order, the indexes of the probes that filter may have, among those from start on
-   * that are before toMs and meet condition. A null filter may have any.
+   * Returns, in any order, the indexes of the probes that filter may have, among those from start
+   * on that are before toMs and meet condition. A null filter may have any.
    */
   public int[] findCandidates(
       @Nullable IdentityFilter filter, int start, long toMs, IntPredicate condition) {
@@ -81,7 +84,8 @@ public final class FilterProbes {
       for (int probe = first; probe < end; probe++) {
         if (condition.test(probe)) {
           queuedProbes[queuedCount] = probe;
-          queuedWords[queuedCount++] = firstWord + IdentityFilter.getWordIndex(hashes[probe], wordCount);
+          queuedWords[queuedCount++] =
+              firstWord + IdentityFilter.getWordIndex(hashes[probe], wordCount);
           if (queuedCount == PREFETCH_COUNT) {
             testQueuedProbes(filter);
           }
@@ -112,7 +116,12 @@ public final class FilterProbes {
   }
 
   private void testBucket(
-      IdentityFilter filter, int firstWord, int wordCount, int start, int end, IntPredicate condition) {
+      IdentityFilter filter,
+      int firstWord,
+      int wordCount,
+      int start,
+      int end,
+      IntPredicate condition) {
     int skippedWords = firstWord % LINE_WORD_COUNT;
     int lineCount = Math.ceilDiv(skippedWords + wordCount, LINE_WORD_COUNT);
     if (lines.length < lineCount * LINE_BYTES) {

@@ -1,29 +1,25 @@
 package com.caravel.adrollup.store.segment;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Arrays;
-import com.caravel.adrollup.store.column.Table;
-import com.caravel.adrollup.store.column.CachedCopy;
-import com.caravel.adrollup.store.column.BlockCache;
 
 import com.caravel.adrollup.model.Checksums;
-import com.caravel.adrollup.store.column.ByteOutput;
-import com.caravel.adrollup.store.column.ByteSink;
+import com.caravel.adrollup.store.column.BlockCache;
 import com.caravel.adrollup.store.column.ByteSource;
-import com.caravel.adrollup.store.column.LittleEndian;
-import java.io.IOException;
+import com.caravel.adrollup.store.column.CachedCopy;
+import com.caravel.adrollup.store.column.Table;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A segment's Bloom filter over identity hashes, which may also have the body hashes of superseded
  * rows. It takes about 2.15 bytes per row, and a probe tests one little-endian 64-bit word.
  * Thread-safe.
  *
- * <p>Each of the {@link FilterBuckets} has consecutive words, so the probes of a short range of time
- * read a small part of the filter. An identity sets one bit in each of the low seven bytes of a word
- * of its bucket. The words are followed by the int32 CRC-32C of each <em>line</em> of eight words.
- * Every read verifies its lines, because a bit lost to corruption would let a duplicate be counted
- * twice.
+ * <p>Each of the {@link FilterBuckets} has consecutive words, so the probes of a short range of
+ * time read a small part of the filter. An identity sets one bit in each of the low seven bytes of
+ * a word of its bucket. The words are followed by the int32 CRC-32C of each <em>line</em> of eight
+ * words. Every read verifies its lines, because a bit lost to corruption would let a duplicate be
+ * counted twice.
  */
 public final class IdentityFilter {
   static final int LINE_WORD_COUNT = 8;
@@ -47,10 +43,19 @@ public final class IdentityFilter {
   private final @Nullable FilterBuckets buckets;
   private final CachedCopy<int[]> bucketBounds;
 
-  IdentityFilter(ByteSource source, long offset, int wordCount, long checksumOffset, @Nullable FilterBuckets buckets) {
-this.source = source; this.offset = offset; this.wordCount = wordCount; this.checksumOffset = checksumOffset; this.buckets = buckets;
+  IdentityFilter(
+      ByteSource source,
+      long offset,
+      int wordCount,
+      long checksumOffset,
+      @Nullable FilterBuckets buckets) {
+    this.source = source;
+    this.offset = offset;
+    this.wordCount = wordCount;
+    this.checksumOffset = checksumOffset;
+    this.buckets = buckets;
 
-int boundCount = buckets == null ? 0 : buckets.bounds().rowCount();
+    int boundCount = buckets == null ? 0 : buckets.bounds().rowCount();
     bucketBounds =
         new CachedCopy<>(
             (long) Integer.BYTES * boundCount, boundCount / BUCKETS_PER_READ, this::readAllBounds);
@@ -95,9 +100,12 @@ int boundCount = buckets == null ? 0 : buckets.bounds().rowCount();
         table.getValue(cache, Table.KEY_COLUMN, (int) bucket + 1));
   }
 
-  /** Loads into the CPU cache the lines and checksums of wordIndexes[0, count), all at once. Overwrites {@link #LOADS_PER_WORD} elements of offsets and of words for each. */
+  /**
+   * Loads into the CPU cache the lines and checksums of wordIndexes[0, count), all at once.
+   * Overwrites {@link #LOADS_PER_WORD} elements of offsets and of words for each.
+   */
   void prefetchWords(int[] wordIndexes, int count, long[] offsets, long[] words) {
-int loadCount = 0;
+    int loadCount = 0;
     for (int index = 0; index < count; index++) {
       int line = wordIndexes[index] / LINE_WORD_COUNT;
       // The footer follows the checksums, so eight bytes from any of them are within the file.
@@ -123,7 +131,8 @@ int loadCount = 0;
 
   /** The last line may be short. */
   private int countBytes(int firstLine, int lineCount) {
-    return Math.min(lineCount * LINE_WORD_COUNT, wordCount - firstLine * LINE_WORD_COUNT) * Long.BYTES;
+    return Math.min(lineCount * LINE_WORD_COUNT, wordCount - firstLine * LINE_WORD_COUNT)
+        * Long.BYTES;
   }
 
   private static long joinBounds(long startWord, long endWord) {
@@ -136,5 +145,4 @@ int loadCount = 0;
     table.readLongs(new BlockCache(), Table.KEY_COLUMN, 0, bounds.length, bounds);
     return Arrays.stream(bounds).mapToInt(Math::toIntExact).toArray();
   }
-
 }

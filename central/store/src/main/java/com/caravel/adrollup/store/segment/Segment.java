@@ -46,7 +46,7 @@ public final class Segment {
   private final SegmentMetadata metadata;
   private final EventTable rows;
   private final Table sections;
-private final @Nullable IdentityFilter filter;
+  private final @Nullable IdentityFilter filter;
   private final DeclaredColumns declaredColumns;
   private @Nullable BodyLayout bodyLayout;
   private volatile @Nullable SavedTimeIndex savedTimeIndex;
@@ -66,8 +66,16 @@ private final @Nullable IdentityFilter filter;
     declaredColumns = metadata.declared().toRowColumns();
     bodyLayout = metadata.bodyLayout();
     sections = Table.openDirectory(file.getSource(), metadata.sections());
-    filter = metadata.filterChecksumOffset() == 0 ? null : new IdentityFilter(file.getSource(), metadata.filterOffset(), metadata.filterWordCount(), metadata.filterChecksumOffset(), metadata.filterBuckets());
-// Lookups and plans read the block index, the sections and the filter.
+    filter =
+        metadata.filterChecksumOffset() == 0
+            ? null
+            : new IdentityFilter(
+                file.getSource(),
+                metadata.filterOffset(),
+                metadata.filterWordCount(),
+                metadata.filterChecksumOffset(),
+                metadata.filterBuckets());
+    // Lookups and plans read the block index, the sections and the filter.
     file.markHotIfOpen(rows.table().getIndexOffset(), metadata.maxTimeMs());
   }
 
@@ -115,7 +123,7 @@ private final @Nullable IdentityFilter filter;
     return filter;
   }
 
-/** Unless the footer has the layout, the first call reads all superseded rows that are local. */
+  /** Unless the footer has the layout, the first call reads all superseded rows that are local. */
   public synchronized BodyLayout getBodyLayout() {
     if (bodyLayout == null) {
       bodyLayout = isArchived() ? BodyLayout.UNORDERED : BodyLayout.readLayout(this);

@@ -35,7 +35,7 @@ public record SegmentMetadata(
     long filterOffset,
     int filterWordCount,
     long filterChecksumOffset,
-@Nullable FilterBuckets filterBuckets,
+    @Nullable FilterBuckets filterBuckets,
     long minTimeMs,
     long maxTimeMs,
     long eventCount,

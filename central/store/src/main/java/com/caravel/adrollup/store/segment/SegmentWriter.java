@@ -73,7 +73,7 @@ public final class SegmentWriter {
     // A child shard has half of its parent's rows.
     filter = new FilterBuilder(runs, range.equals(HashRange.FULL) ? 1 : 2);
 
-table = new EventTableWriter(idWordCount, declaredColumns, maxRowCount, filter);
+    table = new EventTableWriter(idWordCount, declaredColumns, maxRowCount, filter);
   }
 
   /**
@@ -131,7 +131,9 @@ table = new EventTableWriter(idWordCount, declaredColumns, maxRowCount, filter);
         sectionEntries.isEmpty() ? 0 : (int) sectionEntries.getLast()[0],
         filterOffset,
         filter.getWordCount(),
-        filterChecksumOffset, filter.writeBuckets(sink), minTimeMs,
+        filterChecksumOffset,
+        filter.writeBuckets(sink),
+        minTimeMs,
         maxTimeMs,
         eventCount,
         retractionCount,

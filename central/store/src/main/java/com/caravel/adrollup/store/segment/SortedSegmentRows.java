@@ -61,7 +61,8 @@ final class SortedSegmentRows implements SortedRows {
     table.readLongs(buffers, Columns.TIME, startRow, count, target);
   }
 
-  @Override public int findRow(int startRow, int endRow, long timeMs) {
+  @Override
+  public int findRow(int startRow, int endRow, long timeMs) {
     return table.findRowInBounds(
         buffers, startRow, endRow, timeMs, source.minTimeMs(), source.maxTimeMs());
   }

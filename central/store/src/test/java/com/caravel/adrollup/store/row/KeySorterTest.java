@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.row;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Random;
@@ -17,7 +18,9 @@ final class KeySorterTest {
       long[] original = new long[count + 2];
       Arrays.setAll(
           original,
-          _ -> random.nextLong() >> (Long.SIZE - (random.nextInt(50) == 0 ? keyBits : 1 + keyBits / 3)));
+          _ ->
+              random.nextLong()
+                  >> (Long.SIZE - (random.nextInt(50) == 0 ? keyBits : 1 + keyBits / 3)));
       long[] keys = original.clone();
       int[] references = IntStream.range(0, keys.length).toArray();
 
@@ -32,7 +35,8 @@ final class KeySorterTest {
               .toArray();
       System.arraycopy(sorted, 0, expected, 1, count);
       assertThat(references).as("keyBits=%d", keyBits).isEqualTo(expected);
-      assertThat(keys).isEqualTo(Arrays.stream(expected).mapToLong(index -> original[index]).toArray());
+      assertThat(keys)
+          .isEqualTo(Arrays.stream(expected).mapToLong(index -> original[index]).toArray());
     }
   }
 }

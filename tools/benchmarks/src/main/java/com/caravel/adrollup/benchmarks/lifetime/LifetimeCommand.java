@@ -86,10 +86,12 @@ public final class LifetimeCommand implements Callable<Integer> {
   @Option(
       names = "--timeline-distance",
       defaultValue = "0s",
-      description = "Unless 0s, the distance between the senders' event times. A short one makes them replay the same hours.")
+      description =
+          "Unless 0s, the distance between the senders' event times. A short one makes them replay the same hours.")
   private Duration timelineDistance;
 
-  @Option( names = "--speedup",
+  @Option(
+      names = "--speedup",
       description =
           "How much faster than the clock event times advance, as in a backfill. It also widens the senders' distance to a quarter of their span (default: ${DEFAULT-VALUE}).")
   private int speedup = 1;
@@ -157,7 +159,10 @@ public final class LifetimeCommand implements Callable<Integer> {
         Math.clamp(eventRate * STEP_MS / 1000 / timelineCount, MIN_BATCH_SIZE, MAX_BATCH_SIZE);
     long stepCount = Math.max(1, eventRate * durationMs / 1000 / timelineCount / batchSize);
     long spanMs = durationMs * speedup;
-    long distanceMs = timelineDistance.isZero() ? Math.max(DAY_MS * 9 / 24, spanMs / 4) : timelineDistance.toMillis();
+    long distanceMs =
+        timelineDistance.isZero()
+            ? Math.max(DAY_MS * 9 / 24, spanMs / 4)
+            : timelineDistance.toMillis();
     List<DeliveryPlan> plans =
         IntStream.range(0, timelineCount)
             .mapToLong(index -> Simulation.START_TIME_MS + durationMs - spanMs - index * distanceMs)
