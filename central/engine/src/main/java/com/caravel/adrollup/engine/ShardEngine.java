@@ -84,6 +84,27 @@ public final class ShardEngine {
     return completeOnLoop(planner.planQuery(query, snapshot, job));
   }
 
+  /**
+   * Like {@link #planQuery(ReportQuery, ScanSource)}, as a step of {@code job}. The result
+   * completes on its thread, so that the next step needs no hand-off.
+   */
+  public CompletableFuture<ShardPlan> planInJob(ReportQuery query, ScanSource snapshot, Job job) {
+    return planner.planQuery(query, snapshot, job);
+  }
+
+  /** Like {@link #runJob}, on threads that may wait for the archive if {@code mayReadArchive}. */
+  public <T> CompletableFuture<T> runReadingJob(
+      boolean mayReadArchive,
+      Cancellation cancellation,
+      JobControl control,
+      Function<Job, CompletableFuture<T>> work) {
+    return completeOnLoop(
+        work.apply(
+            mayReadArchive
+                ? archiveScheduler.createJob(cancellation, control, archiveScheduler)
+                : createJob(cancellation, control)));
+  }
+
   /** Runs {@code work} of another executor as a job of this engine's scheduler. */
   public <T> CompletableFuture<T> runJob(
       Cancellation cancellation, JobControl control, Function<Job, CompletableFuture<T>> work) {
@@ -116,19 +137,20 @@ public final class ShardEngine {
   /** Like {@link #execute(ShardPlan, GroupSelection, Cancellation)}, under {@code control}. */
   public CompletableFuture<PartialResult> execute(
       ShardPlan plan, GroupSelection selection, Cancellation cancellation, JobControl control) {
-    Job job =
-        plan.mayReadArchive
-            ? archiveScheduler.createJob(cancellation, control, archiveScheduler)
-            : createJob(cancellation, control);
+    return runReadingJob(
+        plan.mayReadArchive, cancellation, control, job -> executeInJob(plan, selection, job));
+  }
 
-    return completeOnLoop(
-        plan.prefetcher
-            .findGroups(selection, job)
-            .thenCompose(
-                prefetched ->
-                    prefetched
-                        .map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> computeGroups(plan, selection, job))));
+  /** Like {@link #execute(ShardPlan, GroupSelection, Cancellation)}, as a step of {@code job}. */
+  public CompletableFuture<PartialResult> executeInJob(
+      ShardPlan plan, GroupSelection selection, Job job) {
+    return plan.prefetcher
+        .findGroups(selection, job)
+        .thenCompose(
+            prefetched ->
+                prefetched
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> computeGroups(plan, selection, job)));
   }
 
   private CompletableFuture<PartialResult> computeGroups(

@@ -102,8 +102,9 @@ final class ShardPlanner {
   private CompletableFuture<ScanSet> planRows(
       Request request, ScanSource snapshot, Job job, MemoryQuota.Account memory) {
     ReportQuery query = request.query();
-    long firstDay = Math.floorDiv(query.fromMs(), DAY_MS);
-    long dayCount = Math.ceilDiv(query.toMs(), DAY_MS) - firstDay;
+    TimeRange range = snapshot.narrowRange(new TimeRange(query.fromMs(), query.toMs()));
+    long firstDay = Math.floorDiv(range.fromMs(), DAY_MS);
+    long dayCount = Math.ceilDiv(range.toMs(), DAY_MS) - firstDay;
     int daysPerTask = query.advertiser() == null ? 1 : ADVERTISER_DAYS_PER_TASK;
     int taskCount = Math.clamp(Math.ceilDiv(dayCount, daysPerTask), 1, MAX_TASK_COUNT);
     IntToLongFunction startMs =

@@ -21,6 +21,7 @@ import com.caravel.adrollup.model.topology.TopologyBuilder;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.output.JsonReportWriter;
 import com.caravel.adrollup.query.result.Report;
+import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.simulation.MemoryStorage;
 import com.caravel.adrollup.simulation.SimulatedDisk;
@@ -65,6 +66,7 @@ final class ServingCluster {
 
   static final int SEALED_DAY_COUNT = 3;
   static final long ROUND_MS = 1_000;
+  static final long MAX_SEAL_STATUS_AGE_MS = 500;
   static final Settings SETTINGS =
       Settings.DEFAULTS
           .with("serving_min_day_rows", "1")
@@ -89,14 +91,21 @@ final class ServingCluster {
   private List<Event> winningEvents = List.of();
   private Topology topology;
 
+  /** An answer under this watermark has all folded events. */
+  private long latestWatermarkMs = Long.MIN_VALUE;
+
   ServingCluster(long seed, int shardCount, Settings settings) {
     this(seed, shardCount, settings, 1 << 20);
   }
 
   /** A small {@code maxRoundRowCount} makes reports take several rounds. */
   ServingCluster(long seed, int shardCount, Settings settings, int maxRoundRowCount) {
+    this(seed, Simulation.createTopology(List.of("east"), shardCount, settings), maxRoundRowCount);
+  }
+
+  ServingCluster(long seed, Topology topology, int maxRoundRowCount) {
     this.maxRoundRowCount = maxRoundRowCount;
-    topology = Simulation.createTopology(List.of("east"), shardCount, settings);
+    this.topology = topology;
     simulation = new Simulation(seed, topology);
     topology.getCentralNodes().forEach(node -> startNode(node.name()));
   }
@@ -155,6 +164,7 @@ final class ServingCluster {
   void foldEvents(List<Event> events, Predicate<String> isSelected, long watermarkMs) {
     sentEvents.addAll(events);
     winningEvents = ReferenceEvaluator.deduplicateEvents(sentEvents);
+    latestWatermarkMs = watermarkMs;
     EventBatch batch = EventBatch.of(events);
     runOnNodes(
         isSelected,
@@ -253,16 +263,36 @@ final class ServingCluster {
     }
   }
 
-  /** Returns the JSON answer to {@code request} on {@code nodeName}. */
+  /**
+   * Returns the JSON answer to {@code request} on {@code nodeName}. If that has skipped the shards
+   * under a watermark from before the last fold, it returns the answer of half a second later.
+   */
   ObjectNode executeRequest(String nodeName, JsonNode request) {
-    return formatReport(
-        simulation.await(
-            getNode(nodeName)
-                .queries()
-                .execute(
-                    ReportQueryParser.parseQuery(
-                        new RequestValue("", request),
-                        RequestContext.NONE.withSchema(topology.schema())))));
+    long skipCount = countSkips(nodeName);
+    Report report = runReport(nodeName, request);
+    Timestamp watermark = report.completeness().watermark();
+    if (countSkips(nodeName) > skipCount
+        && watermark != null
+        && watermark.epochMs() < latestWatermarkMs) {
+      simulation.runFor(MAX_SEAL_STATUS_AGE_MS);
+      report = runReport(nodeName, request);
+    }
+    return formatReport(report);
+  }
+
+  Report runReport(String nodeName, JsonNode request) {
+    return simulation.await(
+        getNode(nodeName)
+            .queries()
+            .execute(
+                ReportQueryParser.parseQuery(
+                    new RequestValue("", request),
+                    RequestContext.NONE.withSchema(topology.schema()))));
+  }
+
+  /** Returns the number of a node's reports that have called no shard. */
+  long countSkips(String nodeName) {
+    return simulation.await(getNode(nodeName).serving().fetchStatus()).routing().skipCount();
   }
 
   /**

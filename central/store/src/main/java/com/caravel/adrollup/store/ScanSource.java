@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store;
 
+import com.caravel.adrollup.model.query.TimeRange;
 import java.util.List;
 
 /** The rows that reports read. Thread-safe. */
@@ -16,4 +17,9 @@ public interface ScanSource {
    * data_expired} if request needs expired rows.
    */
   List<Scan> planScans(ScanRequest request);
+
+  /** Returns a part of {@code range} outside of which the source has no row. It may be inverted. */
+  default TimeRange narrowRange(TimeRange range) {
+    return range;
+  }
 }

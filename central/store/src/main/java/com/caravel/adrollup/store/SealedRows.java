@@ -3,6 +3,7 @@ package com.caravel.adrollup.store;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A snapshot's rows in two disjoint parts. The <i>seal</i> of a UTC day is its sealed partitions,
@@ -30,6 +31,12 @@ public interface SealedRows {
 
   /** Returns false only if no unsealed row is in [fromMs, toMs). Reads no file. */
   boolean mayHaveUnsealedRows(long fromMs, long toMs);
+
+  /** Returns false only if no unflushed row is in [fromMs, toMs). Reads no file. */
+  boolean mayHaveUnflushedRows(long fromMs, long toMs);
+
+  /** Returns the advertisers of a day's flushed rows outside its seal. Call it on a worker. */
+  Set<Long> listUnsealedAdvertisers(long dayStartMs);
 
   /**
    * Returns false only if a day's unsealed rows are real events, as after a backfill without

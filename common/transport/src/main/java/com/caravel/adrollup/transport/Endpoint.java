@@ -1,5 +1,35 @@
 package com.caravel.adrollup.transport;
 
-/** A remote operation whose request and response bodies are JSON-mapped records. */
+import com.caravel.adrollup.model.Json;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * A remote operation whose request and response bodies are JSON-mapped records.
+ *
+ * @param isBinary whether the bodies travel in the form of {@link BinaryCodec}, which only central
+ *     nodes may use
+ */
 public record Endpoint<Q, R>(
-    String name, Class<Q> requestType, Class<R> responseType, Access access) {}
+    String name, Class<Q> requestType, Class<R> responseType, Access access, boolean isBinary) {
+  public Endpoint(String name, Class<Q> requestType, Class<R> responseType, Access access) {
+    this(name, requestType, responseType, access, false);
+  }
+
+  /** Returns an endpoint for frequent calls between central nodes. */
+  public static <Q, R> Endpoint<Q, R> createBinary(
+      String name, Class<Q> requestType, Class<R> responseType) {
+    return new Endpoint<>(name, requestType, responseType, Access.CENTRAL, true);
+  }
+
+  /** Encodes {@code body}, which is of the request's or the response's {@code type}. */
+  <T> ByteBuffer encodeBody(Class<T> type, Object body) {
+    return isBinary
+        ? BinaryCodec.of(type).encodeValue(type.cast(body))
+        : ByteBuffer.wrap(Json.toBytes(body));
+  }
+
+  <T> T decodeBody(Class<T> type, ByteBuffer bytes) throws IOException {
+    return isBinary ? BinaryCodec.of(type).decodeValue(bytes) : Json.readMessage(bytes, type);
+  }
+}

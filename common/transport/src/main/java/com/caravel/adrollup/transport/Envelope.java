@@ -12,7 +12,8 @@ import java.util.List;
  * The wire form of a request or response.
  *
  * <p>Format, big-endian: int8 format version; int8 length and UTF-8 clusterId; int32 generation;
- * int64 topologyVersion; int8 length and UTF-8 subject; int32 length and JSON body; payload.
+ * int64 topologyVersion; int8 length and UTF-8 subject; int32 length and body, in the form of its
+ * {@link Endpoint}; payload.
  *
  * <p>A request between central nodes has the format version {@link #CENTRAL_FORMAT_VERSION}, and
  * any other message {@link #COMMON_FORMAT_VERSION}. Both have the same layout.

@@ -46,6 +46,17 @@ public interface EventLoop extends Executor {
         });
   }
 
+  /** Runs task on pool, and halts the node if it throws. Its end need not wake the loop. */
+  default void startTask(WorkerPool pool, Runnable task) {
+    haltOnFailure(
+        offload(
+            pool,
+            () -> {
+              task.run();
+              return true;
+            }));
+  }
+
   /** Returns the threads on which the node's blocking code runs. */
   default Threads getThreads() {
     return SystemThreads.INSTANCE;

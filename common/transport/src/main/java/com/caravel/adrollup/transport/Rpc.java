@@ -135,7 +135,12 @@ public final class Rpc {
       long timeoutMs,
       EnvelopeReader<T> responseReader) {
     int formatVersion = selectRequestVersion(targetName);
-    List<ByteBuffer> buffers = encodeMessage(formatVersion, endpoint.name(), request);
+    List<ByteBuffer> buffers =
+        encodeMessage(
+            formatVersion,
+            endpoint.name(),
+            endpoint.encodeBody(endpoint.requestType(), request.body()),
+            request.payloadParts());
     return network
         .send(
             targetName, lane, countCrossZoneBytes(targetName, endpoint.name(), buffers), timeoutMs)
@@ -187,7 +192,7 @@ public final class Rpc {
     // A replaced or removed node may fetch the topology, from which it learns that it must stop.
     if (request.subject().equals(GET_TOPOLOGY.name())) {
       return CompletableFuture.completedFuture(
-          encodeResponse(Envelope.SUCCESS, Message.of(topologyStore.getTopology())));
+          encodeResponse(GET_TOPOLOGY, Message.of(topologyStore.getTopology())));
     }
     return synchronizeTopology(peerName, request, envelope -> dispatchRequest(peerName, envelope));
   }
@@ -204,7 +209,8 @@ public final class Rpc {
           "node=%s may not call endpoint=%s on node=%s"
               .formatted(peerName, request.subject(), nodeName));
     }
-    Object body = Json.readMessage(request.body(), registration.endpoint().requestType());
+    Endpoint<?, ?> endpoint = registration.endpoint();
+    Object body = endpoint.decodeBody(endpoint.requestType(), request.body());
     return registration
         .invoke(
             new Caller(peerName, request.generation(), request.topologyVersion()),
@@ -212,10 +218,7 @@ public final class Rpc {
             request.payload())
         .thenApply(
             response ->
-                countCrossZoneBytes(
-                    peerName,
-                    registration.endpoint().name(),
-                    encodeResponse(Envelope.SUCCESS, response)));
+                countCrossZoneBytes(peerName, endpoint.name(), encodeResponse(endpoint, response)));
   }
 
   private <T> CompletableFuture<T> readEnvelope(ByteBuffer message, EnvelopeReader<T> reader) {
@@ -325,13 +328,17 @@ public final class Rpc {
     return registration;
   }
 
-  private List<ByteBuffer> encodeResponse(String subject, Message<?> message) {
-    return encodeMessage(Envelope.COMMON_FORMAT_VERSION, subject, message);
+  private List<ByteBuffer> encodeResponse(Endpoint<?, ?> endpoint, Message<?> message) {
+    return encodeMessage(
+        Envelope.COMMON_FORMAT_VERSION,
+        Envelope.SUCCESS,
+        endpoint.encodeBody(endpoint.responseType(), message.body()),
+        message.payloadParts());
   }
 
-  private List<ByteBuffer> encodeMessage(int formatVersion, String subject, Message<?> message) {
+  private List<ByteBuffer> encodeMessage(
+      int formatVersion, String subject, ByteBuffer body, List<ByteBuffer> payloadParts) {
     Topology topology = topologyStore.getTopology();
-    ByteBuffer body = ByteBuffer.wrap(Json.toBytes(message.body()));
     List<ByteBuffer> buffers =
         new Envelope(
                 formatVersion,
@@ -341,18 +348,24 @@ public final class Rpc {
                 subject,
                 body,
                 Empty.MESSAGE.payload())
-            .encodeWithPayload(message.payloadParts());
+            .encodeWithPayload(payloadParts);
     buffers.forEach(buffer -> sentBytes.add(buffer.remaining()));
     return buffers;
   }
 
   private List<ByteBuffer> encodeFailure(Throwable failure) {
     ServiceException error = toServiceException(failure);
-    return encodeResponse(
+    return encodeMessage(
+        Envelope.COMMON_FORMAT_VERSION,
         Envelope.FAILURE,
-        Message.of(
-            new Failure(
-                error.getCategory(), error.getCode(), error.getDetail(), error.getRetryAfterMs())));
+        ByteBuffer.wrap(
+            Json.toBytes(
+                new Failure(
+                    error.getCategory(),
+                    error.getCode(),
+                    error.getDetail(),
+                    error.getRetryAfterMs()))),
+        Empty.MESSAGE.payloadParts());
   }
 
   private static <R> Message<R> decodeResponse(Endpoint<?, R> endpoint, Envelope response)
@@ -363,7 +376,7 @@ public final class Rpc {
           failure.category(), failure.code(), failure.detail(), failure.retryAfterMs());
     }
     return new Message<>(
-        Json.readMessage(response.body(), endpoint.responseType()), response.payload());
+        endpoint.decodeBody(endpoint.responseType(), response.body()), response.payload());
   }
 
   private ServiceException toServiceException(Throwable failure) {

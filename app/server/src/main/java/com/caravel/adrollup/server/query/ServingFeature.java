@@ -99,6 +99,10 @@ public final class ServingFeature implements Feature {
         "Attempts of reports that could not use a serving table, and started again.",
         status.routing().restartCount());
     sink.addCounter(
+        "adrollup_serving_reports_without_shards_total",
+        "Reports that this node has answered from serving tables, without a call to a shard.",
+        status.routing().skipCount());
+    sink.addCounter(
         "adrollup_serving_scans_total",
         "Scans of reports that have read this node's serving tables.",
         status.routing().scanCount());

@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which of a query's groups a shard returns. It travels between nodes as JSON.
+ * Which of a query's groups a shard returns. It travels between nodes.
  *
  * @param maxRowCount the maximum size of the result; {@link Kind} says what happens beyond it
  * @param hashStart only groups whose {@link GroupHash} is in [hashStart, hashEnd) are selected

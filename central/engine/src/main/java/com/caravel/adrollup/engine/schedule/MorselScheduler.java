@@ -122,13 +122,7 @@ public final class MorselScheduler {
   }
 
   private void startTimeSlice() {
-    loop.haltOnFailure(
-        loop.offload(
-            pool,
-            () -> {
-              runTimeSlice();
-              return Boolean.TRUE;
-            }));
+    loop.startTask(pool, this::runTimeSlice);
   }
 
   private void runTimeSlice() {

@@ -48,7 +48,7 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
   private record PlanKey(StoreSnapshot snapshot, ReportQuery query, Object sourceKey) {}
 
   public GroupOperation(NodeEnvironment environment, ShardEngine engine) {
-    super("groups", GroupSelection.class, RESULT_CODEC);
+    super("groups", Codec.ofBinary(GroupSelection.class), RESULT_CODEC);
     this.environment = environment;
     this.engine = engine;
   }
@@ -162,6 +162,16 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
                             cancellation,
                             control),
                     plan::close));
+  }
+
+  /** Lets later calls of {@link #planSourceTask} with these arguments use {@code plan}. */
+  public void offerPlan(
+      StoreSnapshot snapshot,
+      ReportQuery query,
+      Object sourceKey,
+      ShardPlan plan,
+      Cancellation sessionEnd) {
+    var _ = retainPlan(new PlanKey(snapshot, query, sourceKey), plan, sessionEnd);
   }
 
   private ShardPlan retainPlan(PlanKey key, ShardPlan plan, Cancellation sessionEnd) {

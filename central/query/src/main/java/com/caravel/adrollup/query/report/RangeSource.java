@@ -41,4 +41,12 @@ public record RangeSource(ScanSource source, List<TimeRange> ranges) implements 
     }
     return scans;
   }
+
+  @Override
+  public TimeRange narrowRange(TimeRange range) {
+    List<TimeRange> parts = range.intersectRanges(ranges);
+    return parts.isEmpty()
+        ? new TimeRange(range.toMs(), range.fromMs())
+        : source.narrowRange(new TimeRange(parts.getFirst().fromMs(), parts.getLast().toMs()));
+  }
 }

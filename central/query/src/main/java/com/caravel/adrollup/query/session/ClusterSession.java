@@ -5,15 +5,18 @@ import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.query.admission.FlowKeys;
 import com.caravel.adrollup.query.admission.SessionOptions;
 import com.caravel.adrollup.query.admission.Striping;
+import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
 import com.caravel.adrollup.query.session.ShardProtocol.PeerSession;
 import com.caravel.adrollup.transport.Futures;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -43,6 +46,12 @@ public final class ClusterSession {
   private final Cancellation cancellation = new Cancellation();
   private final ResultMemory<ClusterSession> resultMemory;
   private final boolean isRoot;
+  private final long startTimeMs;
+  private final long topologyVersion;
+
+  /** Those of another session's snapshots, if this one calls no target. */
+  private @Nullable List<SnapshotWatermarks> adoptedWatermarks;
+
   private @Nullable Throwable closeCause;
   private int pendingCallCount;
   private final AtomicLong receivedBytes = new AtomicLong();
@@ -61,6 +70,56 @@ public final class ClusterSession {
     this.options = options;
     this.isRoot = isRoot;
     resultMemory = manager.getResultMemory();
+    startTimeMs = manager.getEnvironment().clock().getMonotonicMs();
+    topologyVersion = manager.getEnvironment().topology().version();
+  }
+
+  /** Returns a monotonic time before which none of the session's snapshots was pinned. */
+  public long getStartTimeMs() {
+    return startTimeMs;
+  }
+
+  /** Returns the version of the topology whose shards the session reads. */
+  public long getTopologyVersion() {
+    return topologyVersion;
+  }
+
+  /** Returns whether the replicas wait for a watermark or a log position. */
+  public boolean hasMinWatermark() {
+    return options.minWatermarkMs() != null || options.hasPosition();
+  }
+
+  /**
+   * Makes the session stand for another one's snapshots, which have {@code watermarks}. A call to a
+   * target then starts the query again.
+   *
+   * @return false if it has its own snapshots or needs newer ones, or if the time since has made
+   *     the answer partial
+   */
+  @SuppressWarnings("ReferenceEquality") // The same list stands for the same snapshots.
+  public boolean tryAdoptWatermarks(List<SnapshotWatermarks> watermarks) {
+    if (adoptedWatermarks != null) {
+      return adoptedWatermarks == watermarks;
+    }
+    Topology topology = manager.getEnvironment().topology();
+    long nowMs = manager.getEnvironment().clock().getWallTimeMs();
+    if (!latestRoundByStripe.isEmpty()
+        || options.background()
+        || hasMinWatermark()
+        || (watermarks.stream()
+                .anyMatch(
+                    snapshot ->
+                        Completeness.isPartial(
+                            topology,
+                            new SnapshotWatermarks(
+                                Math.max(nowMs, snapshot.pinnedAtMs()),
+                                snapshot.watermarkMsByGroup())))
+            && watermarks.stream()
+                .noneMatch(snapshot -> Completeness.isPartial(topology, snapshot)))) {
+      return false;
+    }
+    adoptedWatermarks = watermarks;
+    return true;
   }
 
   public int getShardCount() {
@@ -109,6 +168,10 @@ public final class ClusterSession {
 
   public <P, R> CompletableFuture<R> callTarget(
       int targetIndex, ShardOperation<P, R> operation, ShardRequest<P> request) {
+    if (adoptedWatermarks != null) {
+      closeTargets(SessionErrors.createRestartRequest("a part of the query needs the shards"));
+      return CompletableFuture.failedFuture(Objects.requireNonNull(closeCause));
+    }
     return runCall(targets.get(targetIndex), operation, request, joinRound(targetIndex));
   }
 
@@ -234,7 +297,9 @@ public final class ClusterSession {
 
   /** Returns the watermarks of each snapshot. Throws unless every target has answered a call. */
   public List<SnapshotWatermarks> getWatermarks() {
-    return targets.stream().flatMap(target -> target.getWatermarks().stream()).toList();
+    return adoptedWatermarks != null
+        ? adoptedWatermarks
+        : targets.stream().flatMap(target -> target.getWatermarks().stream()).toList();
   }
 
   /** Returns the failure that closed the session, or null while it is open. */

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.transport.BinaryCodec;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.WorkerPool;
@@ -19,6 +20,20 @@ public record Codec<T>(Function<T, ByteBuffer> encoder, Function<ByteBuffer, T> 
         bytes -> {
           try {
             return Json.fromBytes(bytes, type);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  /** Returns the {@link BinaryCodec} of a record. */
+  public static <T> Codec<T> ofBinary(Class<T> type) {
+    BinaryCodec<T> codec = BinaryCodec.of(type);
+    return new Codec<>(
+        codec::encodeValue,
+        bytes -> {
+          try {
+            return codec.decodeValue(bytes);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

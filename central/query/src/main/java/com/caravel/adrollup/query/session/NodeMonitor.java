@@ -1,6 +1,8 @@
 package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.query.admission.FlowKeys;
 import com.caravel.adrollup.query.admission.Headroom;
 import com.caravel.adrollup.query.admission.NodeLoad;
@@ -54,6 +56,9 @@ final class NodeMonitor {
   /** Spreads an advertiser's concurrent queries, which its replica's state does not show yet. */
   private static final long SESSION_LOAD_MS = 10;
 
+  /** Exceeds the delay that the choice of replicas ignores, so that calls stay within a zone. */
+  private static final long OTHER_ZONE_DELAY_MS = 25;
+
   private final NodeEnvironment environment;
   private final String name;
   private final LongConsumer busyFlowListener;
@@ -71,6 +76,8 @@ final class NodeMonitor {
   private double smoothedRoundTripMs;
 
   private boolean timerScheduled;
+  private long zoneTopologyVersion = -1;
+  private boolean isInOtherZone;
 
   NodeMonitor(NodeEnvironment environment, String name, LongConsumer busyFlowListener) {
     this.busyFlowListener = busyFlowListener;
@@ -193,6 +200,7 @@ final class NodeMonitor {
 
   /**
    * Returns the time that the network, the backlog and a slowdown add to a call of {@code flowKey}.
+   * A further call often follows, so the round trip to another zone counts twice.
    */
   long estimateDelayMs(long flowKey) {
     NodeLoad load = state.load();
@@ -204,6 +212,7 @@ final class NodeMonitor {
                 : load.shared().largeMs() / LARGE_BACKLOG_DIVISOR);
     return Math.max(0, backlogMs - getAgeMs(stateReceivedMs))
         + state.penaltyMs()
+        + (isInOtherZone() ? OTHER_ZONE_DELAY_MS + (long) smoothedRoundTripMs : 0)
         + (long)
             (smoothedRoundTripMs
                 + (FlowKeys.isSimpleFlow(flowKey) ? SIMPLE_CALL_MS : COMPLEX_CALL_MS)
@@ -241,6 +250,17 @@ final class NodeMonitor {
 
   boolean isStateObsolete() {
     return getAgeMs(stateReceivedMs) > MAX_STATE_AGE_MS;
+  }
+
+  private boolean isInOtherZone() {
+    Topology topology = environment.topology();
+    if (zoneTopologyVersion != topology.version()) {
+      zoneTopologyVersion = topology.version();
+      NodeSpec own = topology.findNode(environment.nodeName());
+      NodeSpec other = topology.findNode(name);
+      isInOtherZone = own != null && other != null && !own.zone().equals(other.zone());
+    }
+    return isInOtherZone;
   }
 
   private void scheduleTimer() {

@@ -21,8 +21,12 @@ public abstract class ShardOperation<P, R> {
    * Creates an operation that {@code name} identifies between nodes. A new format needs a new name.
    */
   protected ShardOperation(String name, Class<P> parameterType, Codec<R> resultCodec) {
+    this(name, Codec.ofJson(parameterType), resultCodec);
+  }
+
+  protected ShardOperation(String name, Codec<P> parameterCodec, Codec<R> resultCodec) {
     this.name = name;
-    this.requestCodec = ShardRequest.createCodec(parameterType);
+    this.requestCodec = ShardRequest.createCodec(parameterCodec);
     this.resultCodec = resultCodec;
   }
 

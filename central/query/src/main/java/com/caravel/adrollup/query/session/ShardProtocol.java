@@ -4,7 +4,6 @@ import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.query.admission.NodeLoad;
 import com.caravel.adrollup.query.admission.SessionOptions;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
-import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
 import java.util.List;
@@ -20,13 +19,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardProtocol {
   static final Endpoint<CallRequest, CallResponse> CALL =
-      new Endpoint<>("query.call", CallRequest.class, CallResponse.class, Access.CENTRAL);
+      Endpoint.createBinary("query.call", CallRequest.class, CallResponse.class);
   static final Endpoint<ChunkRequest, Empty> READ_CHUNK =
-      new Endpoint<>("query.read_chunk", ChunkRequest.class, Empty.class, Access.CENTRAL);
+      Endpoint.createBinary("query.read_chunk", ChunkRequest.class, Empty.class);
   static final Endpoint<CloseRequest, Empty> CLOSE =
-      new Endpoint<>("query.close", CloseRequest.class, Empty.class, Access.CENTRAL);
+      Endpoint.createBinary("query.close", CloseRequest.class, Empty.class);
   static final Endpoint<ProbeRequest, ProbeResponse> PROBE =
-      new Endpoint<>("query.probe", ProbeRequest.class, ProbeResponse.class, Access.CENTRAL);
+      Endpoint.createBinary("query.probe", ProbeRequest.class, ProbeResponse.class);
 
   /** The {@code snapshotId} of a session's first call. */
   static final long NEW_SNAPSHOT = 0;

@@ -1,18 +1,26 @@
 package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.query.PlainQuery;
 import com.caravel.adrollup.model.query.ReportOptions;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.model.query.ResolvedQueryCodec;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The request of an operation on a query's events, with JSON-mapped {@code parameters}. */
+/** The request of an operation on a query's events, with its {@code parameters}. */
 public record ShardRequest<P>(ReportQuery query, P parameters) {
-  /** Returns a codec of: int32 length of the parameters' JSON, that JSON, and the query's JSON. */
-  public static <P> Codec<ShardRequest<P>> createCodec(Class<P> parameterType) {
-    Codec<P> parameterCodec = Codec.ofJson(parameterType);
+  private static final Codec<PlainQuery> PLAIN_CODEC = Codec.ofBinary(PlainQuery.class);
+  private static final byte PLAIN_FORM = 0;
+  private static final byte JSON_FORM = 1;
+
+  /**
+   * Returns a codec of: int32 length of the parameters, the parameters, int8 form of the query, and
+   * the query.
+   */
+  public static <P> Codec<ShardRequest<P>> createCodec(Codec<P> parameterCodec) {
     RequestEncoder<P> requestEncoder = new RequestEncoder<>(parameterCodec);
     return new Codec<>(
         requestEncoder::encodeRequest,
@@ -20,10 +28,28 @@ public record ShardRequest<P>(ReportQuery query, P parameters) {
           ByteBuffer bytes = encoded.slice();
           int parameterBytes = bytes.getInt();
           P parameters = parameterCodec.decoder().apply(bytes.slice(Integer.BYTES, parameterBytes));
-          RequestValue query =
-              RequestValue.parseTrustedBody(bytes.position(Integer.BYTES + parameterBytes));
-          return new ShardRequest<>(ResolvedQueryCodec.decodeQuery(query.node()), parameters);
+          return new ShardRequest<>(
+              decodeQuery(bytes.position(Integer.BYTES + parameterBytes)), parameters);
         });
+  }
+
+  private static byte[] encodeQuery(ReportQuery query) {
+    ReportQuery bare = query.toBuilder().options(ReportOptions.DEFAULT).build();
+    Optional<PlainQuery> plain = PlainQuery.of(bare);
+    ByteBuffer encoded =
+        plain
+            .map(PLAIN_CODEC.encoder())
+            .orElseGet(() -> ByteBuffer.wrap(Json.toBytes(ResolvedQueryCodec.encodeQuery(bare))));
+    return ByteBuffer.allocate(1 + encoded.remaining())
+        .put(plain.isPresent() ? PLAIN_FORM : JSON_FORM)
+        .put(encoded)
+        .array();
+  }
+
+  private static ReportQuery decodeQuery(ByteBuffer bytes) {
+    return bytes.get() == PLAIN_FORM
+        ? PLAIN_CODEC.decoder().apply(bytes).toQuery()
+        : ResolvedQueryCodec.decodeQuery(RequestValue.parseTrustedBody(bytes).node());
   }
 
   /** Remembers the last request, because a coordinator sends the same one to every shard. */
@@ -42,10 +68,7 @@ public record ShardRequest<P>(ReportQuery query, P parameters) {
       ShardRequest<P> previous = lastRequest;
       lastRequest = null;
       if (previous == null || request.query() != previous.query()) {
-        queryBytes =
-            Json.toBytes(
-                ResolvedQueryCodec.encodeQuery(
-                    request.query().toBuilder().options(ReportOptions.DEFAULT).build()));
+        queryBytes = encodeQuery(request.query());
         previous = null;
       }
       if (previous == null || request.parameters() != previous.parameters()) {

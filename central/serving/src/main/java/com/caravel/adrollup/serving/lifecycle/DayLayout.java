@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
@@ -210,11 +211,24 @@ public final class DayLayout {
     return digestsBySlot;
   }
 
+  /**
+   * Returns the sum of the digests in the manifest of a sealed day's table of {@code slot}, if
+   * {@code advertiser} is in that kind of slot, and its bucket has no purged advertiser.
+   */
+  public Optional<RowDigest> findSlotDigest(TableSlot slot, long advertiser) {
+    RowDigest large = largeAdvertisers.getDigest(advertiser);
+    boolean isBucket = slot.advertiser() == TableSlot.ALL_ADVERTISERS;
+    return Optional.of(isBucket ? getBucketDigest(slot.bucket()) : large)
+        .filter(digest -> digest.rowCount() > 0 && isBucket == (large.rowCount() == 0));
+  }
+
   /** Returns the sum of the digests of the seals from which this layout follows. */
   public RowDigest sumSealDigests() {
-    return inputs.sealsByShard().values().stream()
-        .map(Seal::digest)
-        .reduce(RowDigest.EMPTY, RowDigest::plus);
+    RowDigest sum = RowDigest.EMPTY;
+    for (Seal seal : inputs.sealsByShard().values()) {
+      sum = sum.plus(seal.digest());
+    }
+    return sum;
   }
 
   /**

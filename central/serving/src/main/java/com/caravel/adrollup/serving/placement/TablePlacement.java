@@ -20,16 +20,15 @@ import java.util.stream.Collectors;
 public final class TablePlacement {
   private static final int COPY_COUNT = 2;
 
-  /**
-   * A summary answers a large advertiser's dashboards, so it has one copy in each of three zones.
-   */
-  private static final int SUMMARY_COPY_COUNT = 3;
+  /** Summaries have this many copies, and so do buckets if there are as many zones. */
+  private static final int ZONE_COUNT = 3;
 
   private static final int FORMER_HOLDER_COUNT = 3;
 
   private record Candidate(String nodeName, int shardId, String zone) {}
 
   private final List<Candidate> candidates = new ArrayList<>();
+  private final boolean hasZones;
   private final Map<TableSlot, List<String>> holdersBySlot = new HashMap<>();
 
   /** Creates the placement on all nodes of the active shards but {@code absentNodes}. */
@@ -41,13 +40,13 @@ public final class TablePlacement {
         }
       }
     }
+    hasZones = candidates.stream().map(Candidate::zone).distinct().count() >= ZONE_COUNT;
   }
 
   /** Returns the nodes that keep the slot's tables. The first one builds them. */
   public List<String> listHolders(TableSlot slot) {
     return holdersBySlot.computeIfAbsent(
-        slot,
-        _ -> selectNodes(rankCandidates(slot), slot.isSummary() ? SUMMARY_COPY_COUNT : COPY_COUNT));
+        slot, _ -> selectNodes(rankCandidates(slot), countCopies(slot)));
   }
 
   /** Returns the holders, and then the nodes that most likely held the slot before them. */
@@ -62,6 +61,11 @@ public final class TablePlacement {
   /** Returns whether {@code other} gives every slot the same holders. */
   public boolean hasSameNodes(TablePlacement other) {
     return candidates.equals(other.candidates);
+  }
+
+  /** A dashboard that reads one node, or a summary, then stays within its coordinator's zone. */
+  private int countCopies(TableSlot slot) {
+    return slot.isSummary() || (hasZones && slot.partitionCount() == 1) ? ZONE_COUNT : COPY_COUNT;
   }
 
   /**

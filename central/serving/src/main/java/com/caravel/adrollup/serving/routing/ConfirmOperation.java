@@ -1,15 +1,20 @@
 package com.caravel.adrollup.serving.routing;
 
 import com.caravel.adrollup.engine.ShardEngine;
+import com.caravel.adrollup.engine.ShardPlan;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.engine.schedule.Job;
 import com.caravel.adrollup.engine.schedule.JobControl;
 import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.admission.ShardTask;
 import com.caravel.adrollup.query.report.GroupOperation;
 import com.caravel.adrollup.query.session.ClusterSession;
+import com.caravel.adrollup.query.session.Codec;
 import com.caravel.adrollup.query.session.DayStripe;
 import com.caravel.adrollup.query.session.ShardOperation;
 import com.caravel.adrollup.query.session.ShardRequest;
@@ -17,11 +22,14 @@ import com.caravel.adrollup.serving.shard.SealIndex;
 import com.caravel.adrollup.serving.shard.SourceUnion;
 import com.caravel.adrollup.serving.shard.TableSpan;
 import com.caravel.adrollup.serving.shard.UncoveredRows;
-import com.caravel.adrollup.store.ScanSource;
 import com.caravel.adrollup.store.StoreSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's first call in a report that reads tables. It returns a {@link Confirmation} from one
@@ -36,26 +44,41 @@ final class ConfirmOperation extends ShardOperation<ConfirmOperation.Parameters,
    * @param maxDeltaRowCount the most groups of one shard's delta in one layer
    * @param keyCount the number of the query's leading keys that the ordinary groups have
    * @param selection of the ordinary groups
+   * @param sealDays the days whose {@link SealStatus} the coordinator asks for, if any
    */
   record Parameters(
       List<List<TableSpan>> spansByLayer,
       int maxDeltaRowCount,
       int keyCount,
-      GroupSelection selection) {
+      GroupSelection selection,
+      @Nullable TimeRange sealDays) {
     Parameters withSpans(List<List<TableSpan>> newSpansByLayer) {
-      return new Parameters(newSpansByLayer, maxDeltaRowCount, keyCount, selection);
+      return new Parameters(newSpansByLayer, maxDeltaRowCount, keyCount, selection, sealDays);
+    }
+
+    /** Returns the query of the ordinary groups. */
+    ReportQuery selectKeys(ReportQuery keyedQuery) {
+      return keyedQuery.toBuilder().groupBy(keyedQuery.groupBy().subList(0, keyCount)).build();
+    }
+
+    PartialResult createEmptyGroups(ReportQuery keyedQuery) {
+      return PartialResult.createEmpty(selection.adaptQuery(selectKeys(keyedQuery)))
+          .selectRows(new int[0]);
     }
   }
 
   private final ShardEngine engine;
   private final GroupOperation groupOperation;
   private final SealIndex index;
+  private final RetainedGroups retainedGroups;
+  private final SealStatusReader statusReader = new SealStatusReader();
 
-  ConfirmOperation(QueryService queries, SealIndex index) {
-    super("confirm_tables", Parameters.class, Confirmation.CODEC);
+  ConfirmOperation(QueryService queries, SealIndex index, RetainedGroups retainedGroups) {
+    super("confirm_tables", Codec.ofBinary(Parameters.class), Confirmation.CODEC);
     engine = queries.getEngine();
     groupOperation = queries.getGroupOperation();
     this.index = index;
+    this.retainedGroups = retainedGroups;
   }
 
   @Override
@@ -70,13 +93,13 @@ final class ConfirmOperation extends ShardOperation<ConfirmOperation.Parameters,
       StoreSnapshot snapshot,
       DayStripe stripe,
       JobControl planningControl) {
-    Parameters parameters = request.parameters();
     ShardRows rows = new ShardRows(engine, index, request.query(), snapshot, stripe);
-    return rows.selectUncoveredRows(parameters.spansByLayer(), planningControl)
-        .thenCompose(
-            uncovered ->
-                planGroups(parameters, rows, uncovered, planningControl)
-                    .thenApply(task -> addDeltas(task, parameters, rows, uncovered)));
+    return CompletableFuture.completedFuture(
+        new ShardTask<>(
+            0,
+            true,
+            (cancellation, control) -> runCall(request.parameters(), rows, cancellation, control),
+            () -> {}));
   }
 
   @Override
@@ -102,36 +125,46 @@ final class ConfirmOperation extends ShardOperation<ConfirmOperation.Parameters,
     return TYPICAL_ROW_BYTES * result.countRows();
   }
 
-  private CompletableFuture<ShardTask<PartialResult>> planGroups(
-      Parameters parameters, ShardRows rows, List<UncoveredRows> uncovered, JobControl control) {
-    ReportQuery query =
-        rows.query().toBuilder()
-            .groupBy(rows.query().groupBy().subList(0, parameters.keyCount()))
-            .build();
-    SourceUnion source = rows.selectOrdinaryRows(parameters.spansByLayer(), uncovered);
-    if (source.sources().isEmpty()
-        || uncovered.stream().anyMatch(layer -> !layer.unconfirmedDays().isEmpty())) {
-      PartialResult noGroups =
-          PartialResult.createEmpty(parameters.selection().adaptQuery(query))
-              .selectRows(new int[0]);
-      return CompletableFuture.completedFuture(
-          new ShardTask<>(
-              0, true, (_, _) -> CompletableFuture.completedFuture(noGroups), () -> {}));
-    }
-    return groupOperation.planSourceTask(
-        new ShardRequest<>(query, parameters.selection()),
-        rows.snapshot(),
-        parameters.spansByLayer(),
-        () -> CompletableFuture.completedFuture(source),
-        control);
+  /** Most calls take less than a hand-off between threads, so all of their steps are one job. */
+  private CompletableFuture<Confirmation> runCall(
+      Parameters parameters, ShardRows rows, Cancellation cancellation, JobControl control) {
+    AtomicReference<@Nullable ShardPlan> plan = new AtomicReference<>();
+    return engine
+        .runReadingJob(
+            rows.snapshot().hasArchivedRows(rows.query().fromMs(), rows.query().toMs()),
+            cancellation,
+            control,
+            job ->
+                job.composeTask(() -> confirmSpans(parameters, rows, job, cancellation, plan::set)))
+        .whenComplete(
+            (confirmation, _) ->
+                Optional.ofNullable(plan.get())
+                    .ifPresent(
+                        used -> {
+                          if (confirmation != null && confirmation.groups().isTruncated()) {
+                            groupOperation.offerPlan(
+                                rows.snapshot(),
+                                parameters.selectKeys(rows.query()),
+                                parameters.spansByLayer(),
+                                used,
+                                cancellation);
+                            cancellation.addListener(used::close);
+                          } else {
+                            used.close();
+                          }
+                        }));
   }
 
-  /** Returns a task that computes the deltas, and then runs {@code groupTask}. */
-  private static ShardTask<Confirmation> addDeltas(
-      ShardTask<PartialResult> groupTask,
+  /**
+   * Runs on a worker. {@code planOwner} receives the plan of the ordinary rows, if there is one.
+   */
+  private CompletableFuture<Confirmation> confirmSpans(
       Parameters parameters,
       ShardRows rows,
-      List<UncoveredRows> uncovered) {
+      Job job,
+      Cancellation sessionEnd,
+      Consumer<ShardPlan> planOwner) {
+    List<UncoveredRows> uncovered = rows.listUncoveredRows(parameters.spansByLayer());
     Confirmation.Digests digests =
         Confirmation.Digests.sumDigests(
             uncovered.stream()
@@ -140,27 +173,50 @@ final class ConfirmOperation extends ShardOperation<ConfirmOperation.Parameters,
                         new Confirmation.Digests(
                             layer.digestsByDay(), layer.unconfirmedDays(), layer.changedDays()))
                 .toList());
-    return new ShardTask<>(
-        groupTask.costMicros(),
-        groupTask.maySkipRows(),
-        (cancellation, control) -> {
-          // One after another, so that a failure leaves no other read of the snapshot running.
-          List<PartialResult> deltas = new ArrayList<>();
-          CompletableFuture<?> previous = CompletableFuture.completedFuture(true);
-          for (UncoveredRows layer : uncovered) {
-            ScanSource signedRows = digests.unconfirmedDays().isEmpty() ? layer.signedRows() : null;
-            previous =
-                previous
-                    .thenCompose(
-                        _ ->
-                            rows.computeDelta(
-                                signedRows, parameters.maxDeltaRowCount(), cancellation, control))
-                    .thenAccept(deltas::add);
-          }
-          return previous
-              .thenCompose(_ -> groupTask.action().apply(cancellation, control))
-              .thenApply(groups -> new Confirmation(digests, deltas, groups));
-        },
-        groupTask.release());
+    boolean isConfirmed = digests.unconfirmedDays().isEmpty();
+    SealStatus seals =
+        parameters.sealDays() == null
+            ? SealStatus.EMPTY
+            : statusReader.readStatus(rows.snapshot(), parameters.sealDays(), rows.stripe());
+    // One after another, so that a failure leaves no other read of the snapshot running.
+    List<PartialResult> deltas = new ArrayList<>();
+    CompletableFuture<?> previous = CompletableFuture.completedFuture(true);
+    for (UncoveredRows layer : uncovered) {
+      previous =
+          previous
+              .thenCompose(
+                  _ ->
+                      rows.computeDelta(
+                          isConfirmed ? layer.signedRows() : null,
+                          parameters.maxDeltaRowCount(),
+                          job))
+              .thenAccept(deltas::add);
+    }
+    SourceUnion source = rows.selectOrdinaryRows(parameters.spansByLayer(), uncovered);
+    return previous
+        .thenCompose(
+            _ ->
+                source.sources().isEmpty() || !isConfirmed
+                    ? CompletableFuture.completedFuture(parameters.createEmptyGroups(rows.query()))
+                    : engine
+                        .planInJob(parameters.selectKeys(rows.query()), source, job)
+                        .thenCompose(
+                            plan -> {
+                              planOwner.accept(plan);
+                              return computeGroups(parameters, rows, plan, job, sessionEnd);
+                            }))
+        .thenApply(groups -> new Confirmation(digests, deltas, groups, seals));
+  }
+
+  private CompletableFuture<PartialResult> computeGroups(
+      Parameters parameters, ShardRows rows, ShardPlan plan, Job job, Cancellation sessionEnd) {
+    GroupSelection selection = parameters.selection();
+    RetainedGroups.Key key =
+        new RetainedGroups.Key(
+            rows.snapshot(), parameters.selectKeys(rows.query()), parameters.spansByLayer());
+    return (plan.maySkipRows(selection)
+            ? CompletableFuture.completedFuture(true)
+            : job.getControl().admitWork(plan.estimateCpuNanos()))
+        .thenCompose(_ -> retainedGroups.computeFirstGroups(key, plan, selection, job, sessionEnd));
   }
 }

@@ -20,9 +20,12 @@ import java.util.stream.IntStream;
  * @param deltas for each layer, its signed groups; truncated if they exceeded the limit
  * @param groups the first selection of the {@link ShardRows ordinary rows}. If it is truncated, the
  *     snapshot stays pinned for further calls.
+ * @param seals empty unless the request has asked for it
  */
-record Confirmation(Digests digests, List<PartialResult> deltas, PartialResult groups) {
-  private static final Codec<Digests> DIGEST_CODEC = Codec.ofJson(Digests.class);
+record Confirmation(
+    Digests digests, List<PartialResult> deltas, PartialResult groups, SealStatus seals) {
+  private static final Codec<SealStatus> SEAL_CODEC = Codec.ofBinary(SealStatus.class);
+  private static final Codec<Digests> DIGEST_CODEC = Codec.ofBinary(Digests.class);
 
   static final Codec<Confirmation> CODEC =
       new Codec<>(Confirmation::encodeConfirmation, Confirmation::decodeConfirmation);
@@ -45,7 +48,8 @@ record Confirmation(Digests digests, List<PartialResult> deltas, PartialResult g
             .mapToObj(
                 layer -> sumGroups(parts.stream().map(part -> part.deltas.get(layer)).toList()))
             .toList(),
-        sumGroups(parts.stream().map(Confirmation::groups).toList()));
+        sumGroups(parts.stream().map(Confirmation::groups).toList()),
+        SealStatus.sumStatuses(parts.stream().map(Confirmation::seals).toList()));
   }
 
   long countRows() {
@@ -57,7 +61,8 @@ record Confirmation(Digests digests, List<PartialResult> deltas, PartialResult g
     return new Confirmation(
         digests,
         deltas,
-        groups.selectRows(new int[0]).withOmittedGroupCount(0).withProfile(PlanProfile.UNKNOWN));
+        groups.selectRows(new int[0]).withOmittedGroupCount(0).withProfile(PlanProfile.UNKNOWN),
+        seals);
   }
 
   /** The sum has no rows if a part is truncated. An empty part may lack some sums. */
@@ -77,6 +82,10 @@ record Confirmation(Digests digests, List<PartialResult> deltas, PartialResult g
     List<ByteBuffer> frames = new ArrayList<>();
     frames.add(DIGEST_CODEC.encoder().apply(digests));
     frames.add(PartialResultCodec.encodeResult(groups));
+    frames.add(
+        seals.equals(SealStatus.EMPTY)
+            ? ByteBuffer.allocate(0)
+            : SEAL_CODEC.encoder().apply(seals));
     deltas.forEach(delta -> frames.add(PartialResultCodec.encodeResult(delta)));
     return Frames.joinFrames(frames);
   }
@@ -85,7 +94,10 @@ record Confirmation(Digests digests, List<PartialResult> deltas, PartialResult g
     List<ByteBuffer> frames = Frames.splitFrames(encoded);
     return new Confirmation(
         DIGEST_CODEC.decoder().apply(frames.getFirst()),
-        frames.stream().skip(2).map(PartialResultCodec::decodeResult).toList(),
-        PartialResultCodec.decodeResult(frames.get(1)));
+        frames.stream().skip(3).map(PartialResultCodec::decodeResult).toList(),
+        PartialResultCodec.decodeResult(frames.get(1)),
+        frames.get(2).hasRemaining()
+            ? SEAL_CODEC.decoder().apply(frames.get(2))
+            : SealStatus.EMPTY);
   }
 }

@@ -34,7 +34,10 @@ final class DigestOperation
   private final SealIndex index;
 
   DigestOperation(QueryService queries, SealIndex index) {
-    super("span_digests", Parameters.class, Codec.ofJson(Confirmation.Digests.class));
+    super(
+        "span_digests",
+        Codec.ofBinary(Parameters.class),
+        Codec.ofBinary(Confirmation.Digests.class));
     engine = queries.getEngine();
     this.index = index;
   }

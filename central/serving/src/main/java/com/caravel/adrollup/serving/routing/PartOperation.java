@@ -11,6 +11,7 @@ import com.caravel.adrollup.query.admission.ShardTask;
 import com.caravel.adrollup.query.report.GroupOperation;
 import com.caravel.adrollup.query.report.GroupSources;
 import com.caravel.adrollup.query.session.ClusterSession;
+import com.caravel.adrollup.query.session.Codec;
 import com.caravel.adrollup.query.session.DayStripe;
 import com.caravel.adrollup.query.session.ShardOperation;
 import com.caravel.adrollup.query.session.ShardRequest;
@@ -43,14 +44,17 @@ final class PartOperation extends ShardOperation<PartOperation.Parameters, Sourc
   private final ShardEngine engine;
   private final GroupOperation groupOperation;
   private final SealIndex index;
+  private final RetainedGroups retainedGroups;
   private final ChunkStore chunks;
   private final RandomGenerator random;
 
-  PartOperation(QueryService queries, SealIndex index, ChunkStore chunks) {
-    super("uncovered_groups", Parameters.class, SourceOutput.CODEC);
+  PartOperation(
+      QueryService queries, SealIndex index, ChunkStore chunks, RetainedGroups retainedGroups) {
+    super("uncovered_groups", Codec.ofBinary(Parameters.class), SourceOutput.CODEC);
     engine = queries.getEngine();
     groupOperation = queries.getGroupOperation();
     this.index = index;
+    this.retainedGroups = retainedGroups;
     this.chunks = chunks;
     random = queries.getEnvironment().random();
   }
@@ -70,16 +74,23 @@ final class PartOperation extends ShardOperation<PartOperation.Parameters, Sourc
     List<List<TableSpan>> spansByLayer = request.parameters().spansByLayer();
     Partitioner partitioner = request.parameters().partitioner();
     ShardRows rows = new ShardRows(engine, index, request.query(), snapshot, stripe);
-    return groupOperation
-        .planSourceTask(
-            new ShardRequest<>(request.query(), request.parameters().selection()),
-            snapshot,
-            // Without spans, the plan is that of the session's ordinary calls.
-            spansByLayer.isEmpty() ? stripe : spansByLayer,
+    return retainedGroups
+        .findTask(
+            new RetainedGroups.Key(snapshot, request.query(), spansByLayer),
+            request.parameters().selection())
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(
             () ->
-                rows.selectUncoveredRows(spansByLayer, planningControl)
-                    .thenApply(uncovered -> rows.selectOrdinaryRows(spansByLayer, uncovered)),
-            planningControl)
+                groupOperation.planSourceTask(
+                    new ShardRequest<>(request.query(), request.parameters().selection()),
+                    snapshot,
+                    // Without spans, the plan is that of the session's ordinary calls.
+                    spansByLayer.isEmpty() ? stripe : spansByLayer,
+                    () ->
+                        rows.selectUncoveredRows(spansByLayer, planningControl)
+                            .thenApply(
+                                uncovered -> rows.selectOrdinaryRows(spansByLayer, uncovered)),
+                    planningControl))
         .thenApply(
             task ->
                 new ShardTask<>(

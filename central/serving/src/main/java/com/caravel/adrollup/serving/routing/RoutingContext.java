@@ -13,6 +13,7 @@ record RoutingContext(
     LayoutCatalog catalog,
     RoutingState state,
     TableDirectory directory,
+    SealStatusCache seals,
     ChunkStore chunks,
     DigestOperation digestOperation,
     ConfirmOperation confirmOperation,

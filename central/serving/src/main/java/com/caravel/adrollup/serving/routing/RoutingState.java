@@ -22,6 +22,7 @@ final class RoutingState {
   private final SequencedMap<String, Long> failureTimesByNode = new LinkedHashMap<>();
 
   private long restartCount;
+  private long skipCount;
   private long mismatchEndMs = Long.MIN_VALUE;
 
   RoutingState(Clock clock) {
@@ -35,6 +36,15 @@ final class RoutingState {
 
   void countRestart() {
     restartCount++;
+  }
+
+  /** Returns how often a report has called no shard. */
+  long getSkipCount() {
+    return skipCount;
+  }
+
+  void countSkip() {
+    skipCount++;
   }
 
   void recordMismatch() {

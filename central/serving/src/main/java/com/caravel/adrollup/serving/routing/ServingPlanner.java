@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.routing;
 
+import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.report.GroupSources;
@@ -7,8 +8,12 @@ import com.caravel.adrollup.query.report.SourcePlanner;
 import com.caravel.adrollup.query.session.ClusterSession;
 import com.caravel.adrollup.serving.placement.ServingSettings;
 import com.caravel.adrollup.serving.scan.TableEngine;
+import com.caravel.adrollup.serving.shard.DigestMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives one report's days to tables where they have them, and the rest to the shards. On any doubt
@@ -21,6 +26,12 @@ final class ServingPlanner implements SourcePlanner {
   private final RoutingContext context;
   private final Exclusions exclusions = new Exclusions();
 
+  /** Only this session may skip the shards. */
+  private @Nullable ClusterSession firstSession;
+
+  /** What all queries of the first session use in place of the shards' snapshots. */
+  private SealStatusCache.@Nullable Entry adoptedSeals;
+
   ServingPlanner(RoutingContext context) {
     this.context = context;
   }
@@ -28,6 +39,7 @@ final class ServingPlanner implements SourcePlanner {
   @Override
   public CompletableFuture<GroupSources> planSources(ReportQuery query, ClusterSession session) {
     ReportRoute route = new ReportRoute(context, session, exclusions);
+    firstSession = Objects.requireNonNullElse(firstSession, session);
     if (exclusions.allTables || exclusions.restartCount >= MAX_TABLE_ATTEMPTS) {
       return CompletableFuture.completedFuture(
           context.queries().getGroupOperation().createShardSources(query, session));
@@ -55,7 +67,8 @@ final class ServingPlanner implements SourcePlanner {
   private CompletableFuture<Optional<GroupSources>> planAdvertiser(
       ReportQuery query, ReportRoute route) {
     TableLocator locator = new TableLocator(context, query, exclusions);
-    return (context.state().hasRecentMismatch()
+    SealStatusCache.Entry seals = findSeals(query, route.session());
+    return (seals == null && context.state().hasRecentMismatch()
             ? new TableNegotiation(route, query, locator.listSearches()).findLayers()
             : locator.findLayers())
         .thenCompose(
@@ -64,8 +77,43 @@ final class ServingPlanner implements SourcePlanner {
                 return CompletableFuture.completedFuture(Optional.empty());
               }
               TablePlan plan = new TablePlan(query, layers);
-              return ShardParts.fetchParts(
-                  route, plan, shards -> Optional.of(new ServingSources(route, plan, shards)));
+              Function<ShardParts, Optional<GroupSources>> factory =
+                  shards -> Optional.of(new ServingSources(route, plan, shards));
+              Optional<DigestMap> digests =
+                  seals == null ? Optional.empty() : skipShards(route, plan, seals);
+              return digests.isPresent()
+                  ? CompletableFuture.completedFuture(
+                      factory.apply(ShardParts.createEmpty(route, plan, digests.get())))
+                  : ShardParts.fetchParts(route, plan, factory);
             });
+  }
+
+  /** A comparison's other range, or a condition on completeness, mostly needs the shards. */
+  private SealStatusCache.@Nullable Entry findSeals(ReportQuery query, ClusterSession session) {
+    if (!session.equals(firstSession)
+        || query.shift() != null
+        || query.options().comparisonRange() != null
+        || !query.options().requirement().equals(CompletenessRequirement.NONE)) {
+      return null;
+    }
+    return adoptedSeals != null ? adoptedSeals : context.seals().findConfirmingEntry(query);
+  }
+
+  /**
+   * Returns the digests of the plan's tables, if its session may stand for those of {@code seals}.
+   */
+  private Optional<DigestMap> skipShards(
+      ReportRoute route, TablePlan plan, SealStatusCache.Entry seals) {
+    SealStatusCache.Entry entry = Objects.requireNonNullElse(adoptedSeals, seals);
+    Optional<DigestMap> digests =
+        context
+            .seals()
+            .findDigests(entry, plan)
+            .filter(_ -> route.session().tryAdoptWatermarks(entry.watermarks()));
+    if (digests.isPresent() && adoptedSeals == null) {
+      adoptedSeals = entry;
+      context.state().countSkip();
+    }
+    return digests;
   }
 }

@@ -7,11 +7,14 @@ import com.caravel.adrollup.engine.result.ResultMerger;
 import com.caravel.adrollup.engine.result.RowScope;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.serving.exchange.Partitioner;
 import com.caravel.adrollup.serving.exchange.SourceOutput;
+import com.caravel.adrollup.serving.shard.DigestMap;
 import com.caravel.adrollup.transport.Futures;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -79,9 +82,9 @@ final class ShardParts {
   static <T> CompletableFuture<T> fetchParts(
       ReportRoute route, TablePlan plan, Function<ShardParts, T> consumer) {
     RoutingContext context = route.context();
+    SealStatusCache.Request sealRequest = route.context().seals().createRequest(route.session());
     ShardRequest<ConfirmOperation.Parameters> request =
-        plan.createFirstRequest(
-            context.getLimits(), context.getMaxDeltaRowCount(), route.session().getShardCount());
+        createFirstRequest(route, plan, sealRequest == null ? null : sealRequest.days());
     IntFunction<ShardRequest<ConfirmOperation.Parameters>> requests =
         target ->
             plan.hasRevertedTargets()
@@ -98,6 +101,16 @@ final class ShardParts {
                 .toList())
         .thenCompose(
             confirmations -> {
+              if (sealRequest != null) {
+                context
+                    .seals()
+                    .putEntry(
+                        new SealStatusCache.Entry(
+                            sealRequest,
+                            SealStatus.sumStatuses(
+                                confirmations.stream().map(Confirmation::seals).toList()),
+                            route.session().getWatermarks()));
+              }
               checkConfirmations(route, plan, confirmations);
               return route.runTask(
                   confirmations.stream().mapToLong(Confirmation::countRows).sum(),
@@ -105,6 +118,31 @@ final class ShardParts {
                       consumer.apply(
                           new ShardParts(route, plan, request.parameters(), confirmations)));
             });
+  }
+
+  /** Returns the parts of shards that leave all events to tables with {@code digestsByDay}. */
+  static ShardParts createEmpty(ReportRoute route, TablePlan plan, DigestMap digestsByDay) {
+    ConfirmOperation.Parameters parameters = createFirstRequest(route, plan, null).parameters();
+
+    return new ShardParts(
+        route,
+        plan,
+        parameters,
+        List.of(
+            new Confirmation(
+                new Confirmation.Digests(digestsByDay, List.of(), List.of()),
+                Collections.nCopies(plan.layers.size(), ShardRows.NO_DELTA),
+                parameters.createEmptyGroups(plan.keyedQuery),
+                SealStatus.EMPTY)));
+  }
+
+  private static ShardRequest<ConfirmOperation.Parameters> createFirstRequest(
+      ReportRoute route, TablePlan plan, @Nullable TimeRange sealDays) {
+    return plan.createFirstRequest(
+        route.context().getLimits(),
+        route.context().getMaxDeltaRowCount(),
+        route.session().getShardCount(),
+        sealDays);
   }
 
   /** Returns the work of the first calls. */

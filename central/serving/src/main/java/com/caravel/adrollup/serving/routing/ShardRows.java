@@ -5,6 +5,7 @@ import com.caravel.adrollup.engine.ShardPlan;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.engine.schedule.Job;
 import com.caravel.adrollup.engine.schedule.JobControl;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -20,9 +21,9 @@ import com.caravel.adrollup.store.StoreSnapshot;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,25 +37,29 @@ record ShardRows(
     ReportQuery query,
     StoreSnapshot snapshot,
     DayStripe stripe) {
+  /** A delta without rows needs no columns. */
+  static final PartialResult NO_DELTA = new PartialResult(0, List.of(), Map.of());
+
   /** Returns the uncovered rows of each layer's spans. Call it on the event loop. */
   CompletableFuture<List<UncoveredRows>> selectUncoveredRows(
       List<List<TableSpan>> spansByLayer, JobControl control) {
-    Supplier<List<UncoveredRows>> selector =
-        () ->
-            spansByLayer.stream()
-                .map(
-                    spans ->
-                        UncoveredRows.selectRows(
-                            index,
-                            snapshot,
-                            TablePlan.getAdvertiser(query),
-                            TablePlan.getWholeCells(query),
-                            spans,
-                            stripe))
-                .toList();
-    return spansByLayer.stream().flatMap(List::stream).anyMatch(TableSpan::hasCutoff)
-        ? engine.runJob(new Cancellation(), control, job -> job.runTask(selector))
-        : CompletableFuture.completedFuture(selector.get());
+    return engine.runJob(
+        new Cancellation(), control, job -> job.runTask(() -> listUncoveredRows(spansByLayer)));
+  }
+
+  /** Works like {@link #selectUncoveredRows} on a worker. */
+  List<UncoveredRows> listUncoveredRows(List<List<TableSpan>> spansByLayer) {
+    return spansByLayer.stream()
+        .map(
+            spans ->
+                UncoveredRows.selectRows(
+                    index,
+                    snapshot,
+                    TablePlan.getAdvertiser(query),
+                    TablePlan.getWholeCells(query),
+                    spans,
+                    stripe))
+        .toList();
   }
 
   /** Returns the ordinary rows beside {@code uncovered}, which is of {@code spansByLayer}. */
@@ -78,10 +83,10 @@ record ShardRows(
 
   /** Returns the groups of {@code signedRows}, or none and their number beyond {@code maxCount}. */
   CompletableFuture<PartialResult> computeDelta(
-      @Nullable ScanSource signedRows,
-      int maxCount,
-      Cancellation cancellation,
-      JobControl control) {
+      @Nullable ScanSource signedRows, int maxCount, Job job) {
+    if (signedRows == null) {
+      return CompletableFuture.completedFuture(NO_DELTA);
+    }
     List<Metric> sums =
         Stream.of(Metric.SUMS, List.of(Metric.EVENTS), query.getRequiredSums())
             .flatMap(Collection::stream)
@@ -94,34 +99,25 @@ record ShardRows(
             .orderBy(List.of())
             .limit(ReportQuery.NO_LIMIT)
             .build();
-    CompletableFuture<PartialResult> noGroups =
-        CompletableFuture.completedFuture(
-            PartialResult.createEmpty(deltaQuery).selectRows(new int[0]));
-    if (signedRows == null) {
-      return noGroups;
-    }
+
     return engine
-        .planQuery(deltaQuery, signedRows, control)
+        .planInJob(deltaQuery, signedRows, job)
         .thenCompose(
             plan ->
                 (plan.getStats().getTotalRowCount() == 0
-                        ? noGroups
-                        : executeDelta(
-                            plan,
-                            GroupSelection.ofSignedGroups(sums, maxCount),
-                            cancellation,
-                            control))
+                        ? CompletableFuture.completedFuture(NO_DELTA)
+                        : executeDelta(plan, GroupSelection.ofSignedGroups(sums, maxCount), job))
                     .whenComplete((_, _) -> plan.close()));
   }
 
   private CompletableFuture<PartialResult> executeDelta(
-      ShardPlan plan, GroupSelection selection, Cancellation cancellation, JobControl control) {
+      ShardPlan plan, GroupSelection selection, Job job) {
     return engine
-        .execute(plan, selection, cancellation, control)
+        .executeInJob(plan, selection, job)
         .thenCompose(
             groups ->
                 engine
-                    .execute(plan, GroupSelection.ofAmountProbe(), cancellation, control)
+                    .executeInJob(plan, GroupSelection.ofAmountProbe(), job)
                     .thenApply(probe -> groups.withProfile(probe.getProfile())));
   }
 }

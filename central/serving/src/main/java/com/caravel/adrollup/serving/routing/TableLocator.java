@@ -10,6 +10,7 @@ import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.serving.routing.TableLayer.Holding;
 import com.caravel.adrollup.serving.shard.TableSpan;
 import com.caravel.adrollup.serving.table.TablePartition;
+import com.caravel.adrollup.store.StoreSettings;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,8 +30,10 @@ import java.util.function.BiConsumer;
  * holder of a slot is known to have all of the query's days. Confined to the event loop.
  */
 final class TableLocator {
-  /** An older entry is used, and fetched again for the next reports. */
-  private static final long REFRESH_AGE_MS = 1_000;
+  // An entry is fetched again for the next reports after a share of the time between cutoffs.
+  private static final int REFRESHES_PER_CUTOFF = 24;
+  private static final long MIN_REFRESH_AGE_MS = 1_000;
+  private static final long MAX_REFRESH_AGE_MS = 5_000;
 
   /** An older entry that lacks a day is fetched again before it is used. */
   private static final long INCOMPLETE_REFRESH_AGE_MS = 250;
@@ -112,9 +115,15 @@ final class TableLocator {
                             located.complete(true);
                           }
                         })));
+    long refreshAgeMs =
+        Math.clamp(
+            context.environment().settings().getMillis(StoreSettings.CUTOFF_PERIOD)
+                / REFRESHES_PER_CUTOFF,
+            MIN_REFRESH_AGE_MS,
+            MAX_REFRESH_AGE_MS);
     usedSlotsByNode.forEach(
         (name, slots) -> {
-          var _ = context.directory().refreshEntries(name, slots, advertiser, REFRESH_AGE_MS);
+          var _ = context.directory().refreshEntries(name, slots, advertiser, refreshAgeMs);
         });
     var _ =
         CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))

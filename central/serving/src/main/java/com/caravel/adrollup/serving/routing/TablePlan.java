@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The tables of one query, and what it first asks of the shards. Immutable. */
 final class TablePlan {
@@ -86,7 +87,7 @@ final class TablePlan {
    * a sum it is the search's own first round, so that no scan is wasted if they are not.
    */
   ShardRequest<ConfirmOperation.Parameters> createFirstRequest(
-      ReportGatherer limits, int maxDeltaRowCount, int shardCount) {
+      ReportGatherer limits, int maxDeltaRowCount, int shardCount, @Nullable TimeRange sealDays) {
     int maxRowCount = Math.max(1, limits.maxRoundRowCount() / INLINE_DIVISOR / shardCount);
     Subquery all = addEventCount(new Subquery(query));
     int keyCount = query.groupBy().size();
@@ -110,6 +111,10 @@ final class TablePlan {
     return new ShardRequest<>(
         keyedQuery,
         new ConfirmOperation.Parameters(
-            listSpansByLayer(), Math.ceilDiv(maxDeltaRowCount, shardCount), keyCount, selection));
+            listSpansByLayer(),
+            Math.ceilDiv(maxDeltaRowCount, shardCount),
+            keyCount,
+            selection,
+            sealDays));
   }
 }

@@ -12,7 +12,6 @@ import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.serving.shard.DigestMap;
 import com.caravel.adrollup.serving.shard.Frames;
 import com.caravel.adrollup.serving.shard.TableSpan;
-import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
 import java.nio.ByteBuffer;
@@ -27,35 +26,34 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableProtocol {
   static final Endpoint<LookupRequest, LookupResponse> LOOKUP =
-      new Endpoint<>("serving.look_up", LookupRequest.class, LookupResponse.class, Access.CENTRAL);
+      Endpoint.createBinary("serving.look_up", LookupRequest.class, LookupResponse.class);
 
   static final Endpoint<CoverageRequest, CoverageResponse> LIST_COVERAGES =
-      new Endpoint<>(
-          "serving.list_coverages", CoverageRequest.class, CoverageResponse.class, Access.CENTRAL);
+      Endpoint.createBinary(
+          "serving.list_coverages", CoverageRequest.class, CoverageResponse.class);
   static final Endpoint<DigestRequest, DigestResponse> SUM_DIGESTS =
-      new Endpoint<>(
-          "serving.sum_digests", DigestRequest.class, DigestResponse.class, Access.CENTRAL);
+      Endpoint.createBinary("serving.sum_digests", DigestRequest.class, DigestResponse.class);
 
   /**
    * The request's payload is a {@link TableScan}. The response's is a {@link SourceOutput}, unless
    * it names unconfirmed days.
    */
   static final Endpoint<ScanId, ScanResponse> SCAN =
-      new Endpoint<>("serving.scan", ScanId.class, ScanResponse.class, Access.CENTRAL);
+      Endpoint.createBinary("serving.scan", ScanId.class, ScanResponse.class);
 
   /** Renews a scan's lease. */
   static final Endpoint<ScanId, ScanState> PROBE =
-      new Endpoint<>("serving.probe_scan", ScanId.class, ScanState.class, Access.CENTRAL);
+      Endpoint.createBinary("serving.probe_scan", ScanId.class, ScanState.class);
 
   static final Endpoint<ScanId, Empty> CANCEL =
-      new Endpoint<>("serving.cancel_scan", ScanId.class, Empty.class, Access.CENTRAL);
+      Endpoint.createBinary("serving.cancel_scan", ScanId.class, Empty.class);
 
   /** A holder cancels a scan that has not been probed for this long. */
   static final long LEASE_MS = 15_000;
 
   static final Codec<ShardRequest<ScanParameters>> REQUEST_CODEC =
-      ShardRequest.createCodec(ScanParameters.class);
-  static final Codec<TableInput> INPUT_CODEC = Codec.ofJson(TableInput.class);
+      ShardRequest.createCodec(Codec.ofBinary(ScanParameters.class));
+  static final Codec<TableInput> INPUT_CODEC = Codec.ofBinary(TableInput.class);
 
   private TableProtocol() {}
 

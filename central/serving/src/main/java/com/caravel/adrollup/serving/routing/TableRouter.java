@@ -28,16 +28,18 @@ public final class TableRouter {
     NodeEnvironment environment = queries.getEnvironment();
     RoutingState state = new RoutingState(environment.clock());
     ChunkStore chunks = new ChunkStore(environment, queries.getEngine());
+    RetainedGroups retainedGroups = new RetainedGroups(queries.getEngine());
     context =
         new RoutingContext(
             queries,
             catalog,
             state,
             new TableDirectory(environment, state),
+            new SealStatusCache(environment, catalog),
             chunks,
             new DigestOperation(queries, index),
-            new ConfirmOperation(queries, index),
-            new PartOperation(queries, index, chunks));
+            new ConfirmOperation(queries, index, retainedGroups),
+            new PartOperation(queries, index, chunks, retainedGroups));
     chunks.registerEndpoints();
     this.store = store;
     TableEngine engine =
@@ -64,6 +66,7 @@ public final class TableRouter {
     return new RoutingStatus(
         server.getScanCount(),
         context.state().getRestartCount(),
+        context.state().getSkipCount(),
         context.chunks().getSentChunkCount(),
         context.chunks().getOutputCount());
   }

@@ -171,13 +171,23 @@ final class TableServer {
         .thenApply(TableServer::createResponse);
   }
 
-  /** Without an {@code advertiser}, {@code digest} is that of all of a sealed table's. */
+  /**
+   * {@code digest} is that of the advertiser's rows, or of all rows of a sealed table that stands
+   * for it. The latter comes from a coordinator that has not called the shards, or has no
+   * advertiser.
+   */
   private Optional<List<StoredTable>> selectTables(
       TableSlot slot, @Nullable Long advertiser, TableSpan span, RowDigest digest) {
-    return advertiser == null
-        ? Optional.ofNullable(store.findVerified(new TableKey(slot, span.dayStartMs())))
-            .filter(table -> table.getManifest().digests().sumDigests().equals(digest))
-            .map(List::of)
+    Optional<List<StoredTable>> whole =
+        Optional.ofNullable(
+                span.hasCutoff() ? null : store.findVerified(new TableKey(slot, span.dayStartMs())))
+            .filter(
+                table ->
+                    (advertiser == null || table.getManifest().findDigest(advertiser).isPresent())
+                        && table.getManifest().digests().sumDigests().equals(digest))
+            .map(List::of);
+    return advertiser == null || whole.isPresent()
+        ? whole
         : store.selectTables(
             slot, advertiser, new DayCoverage(span.dayStartMs(), span.cutoffMs(), digest));
   }

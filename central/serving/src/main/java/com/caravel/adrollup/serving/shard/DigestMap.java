@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -31,18 +32,24 @@ public final class DigestMap {
   }
 
   public static DigestMap of(SortedMap<Long, RowDigest> digests) {
-    return new DigestMap(
-        digests.entrySet().stream()
-            .filter(entry -> !entry.getValue().equals(RowDigest.EMPTY))
-            .flatMapToLong(
-                entry ->
-                    LongStream.of(
-                        entry.getKey(), entry.getValue().rowCount(), entry.getValue().digest()))
-            .toArray());
+    long[] words = new long[STRIDE * digests.size()];
+    int length = 0;
+    for (Map.Entry<Long, RowDigest> entry : digests.entrySet()) {
+      RowDigest digest = entry.getValue();
+      if (digest.rowCount() != 0 || digest.digest() != 0) {
+        words[length++] = entry.getKey();
+        words[length++] = digest.rowCount();
+        words[length++] = digest.digest();
+      }
+    }
+    return new DigestMap(Arrays.copyOf(words, length));
   }
 
   /** Returns the digests of the unions of the disjoint row sets of {@code maps}. */
   public static DigestMap sumMaps(List<DigestMap> maps) {
+    if (maps.size() == 1) {
+      return maps.getFirst();
+    }
     SortedMap<Long, RowDigest> sums = new TreeMap<>();
     maps.forEach(
         map -> map.forEachDigest((key, digest) -> sums.merge(key, digest, RowDigest::plus)));
@@ -74,7 +81,11 @@ public final class DigestMap {
 
   /** Returns the digest of the rows of all keys. */
   public RowDigest sumDigests() {
-    return streamKeys().mapToObj(this::getDigest).reduce(RowDigest.EMPTY, RowDigest::plus);
+    RowDigest sum = RowDigest.EMPTY;
+    for (int offset = 0; offset < words.length; offset += STRIDE) {
+      sum = sum.plus(new RowDigest(words[offset + 1], words[offset + 2]));
+    }
+    return sum;
   }
 
   public long countRows() {

@@ -183,8 +183,9 @@ public final class SealIndex {
     Seal seal =
         new Seal(
             dayStartMs,
-            rows.findPreviousSealDigest(dayStartMs)
-                .filter(_ -> span.hasCutoff())
+            (span.hasCutoff()
+                    ? rows.findPreviousSealDigest(dayStartMs)
+                    : Optional.<RowDigest>empty())
                 .orElseGet(() -> rows.getSealDigest(dayStartMs)));
     return seal.digest().equals(RowDigest.EMPTY) || snapshot.getRetention().isPurged(advertiser)
         ? Optional.of(RowDigest.EMPTY)

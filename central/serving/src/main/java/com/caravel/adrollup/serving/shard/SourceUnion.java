@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.shard;
 
+import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.ScanSource;
@@ -18,5 +19,19 @@ public record SourceUnion(List<ScanSource> sources) implements ScanSource {
     List<Scan> scans = new ArrayList<>();
     sources.forEach(source -> scans.addAll(source.planScans(request)));
     return scans;
+  }
+
+  @Override
+  public TimeRange narrowRange(TimeRange range) {
+    long fromMs = range.toMs();
+    long toMs = range.fromMs();
+    for (ScanSource source : sources) {
+      TimeRange part = source.narrowRange(range);
+      if (part.fromMs() < part.toMs()) {
+        fromMs = Math.min(fromMs, part.fromMs());
+        toMs = Math.max(toMs, part.toMs());
+      }
+    }
+    return new TimeRange(fromMs, toMs);
   }
 }

@@ -42,7 +42,7 @@ class TablePlacementTest {
   void holdersDifferInZoneAndShard() {
     for (TableSlot slot : SLOTS) {
       List<String> holders = placement.listHolders(slot);
-      int expectedCount = slot.isSummary() ? ZONES.size() : 2;
+      int expectedCount = slot.isSummary() || slot.partitionCount() == 1 ? ZONES.size() : 2;
       assertThat(holders.stream().map(name -> TOPOLOGY.getNode(name).zone()).distinct())
           .hasSize(expectedCount);
       assertThat(holders.stream().map(TOPOLOGY::getShardOfNode).distinct()).hasSize(expectedCount);

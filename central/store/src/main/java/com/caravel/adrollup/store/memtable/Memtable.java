@@ -48,6 +48,7 @@ public final class Memtable {
   private final SectionRuns runs = new SectionRuns();
   private final SupersededIndex supersededIndex = new SupersededIndex();
   private final ChunkSavedTimes savedTimes = new ChunkSavedTimes();
+  private final SectionRollupCache rollups = new SectionRollupCache();
   private RowBuffer[] chunks = new RowBuffer[4];
   private LongBuffer[] chunkKeys = new LongBuffer[4];
   private int chunkCount;
@@ -85,6 +86,10 @@ public final class Memtable {
     return reference & (MAX_CHUNK_ROWS - 1);
   }
 
+  SectionRollupCache getRollups() {
+    return rollups;
+  }
+
   ChunkSavedTimes getSavedTimes() {
     return savedTimes;
   }
@@ -111,7 +116,7 @@ public final class Memtable {
 
   /** Returns the approximate heap size. Thread-safe. */
   public long getHeapBytes() {
-    return arena.getAllocatedBytes() + indexBytes;
+    return arena.getAllocatedBytes() + indexBytes + rollups.getByteCount();
   }
 
   /** Returns zeroed rows for a later {@link #addChunk}. Thread-safe. */

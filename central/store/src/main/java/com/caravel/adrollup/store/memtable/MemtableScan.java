@@ -159,9 +159,16 @@ final class MemtableScan implements Scan {
       int word = chunk.findAmountWord(measure);
       target[index] = word < 0 ? 0 : chunk.getWord(Memtable.getChunkRow(reference), word);
     }
+    return countMagnitudeBits(target, rowCount);
+  }
+
+  /**
+   * Returns the result of {@link #readMeasure} for the first {@code rowCount} of {@code values}.
+   */
+  static int countMagnitudeBits(long[] values, int rowCount) {
     long magnitudes = 0;
     for (int index = 0; index < rowCount; index++) {
-      magnitudes |= target[index] < 0 ? -target[index] : target[index];
+      magnitudes |= values[index] < 0 ? -values[index] : values[index];
     }
     return Long.SIZE - Long.numberOfLeadingZeros(magnitudes);
   }

@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.memtable;
 
 import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.SavedRange;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
@@ -87,13 +88,44 @@ public final class MemtableView {
   public void planScans(ScanRequest request, List<Scan> target) {
     for (int sectionId : findSections(request.advertiser(), request.fromMs(), request.toMs())) {
       if (Sections.getEventWeight(sectionId) != 0) {
-        RowSelection selection = selectRows(sectionId, request.fromMs(), request.toMs(), false);
-        if (selection.getRowCount() > 0) {
-          target.add(
-              new MemtableScan(getDictionary(), chunks, layout.typeMask(), sectionId, selection));
+        SectionRollupCache.Prefix prefix =
+            Sections.isRetraction(sectionId)
+                ? null
+                : memtable.getRollups().findPrefix(describeSection(sectionId), request);
+        if (prefix != null && prefix.rollup().getRowCount() > 0) {
+          target.add(prefix.rollup());
+        }
+        Scan rawRows =
+            scanLaterRows(
+                sectionId,
+                prefix == null ? 0 : prefix.sourceRowCount(),
+                request.fromMs(),
+                request.toMs());
+        if (rawRows.getRowCount() > 0) {
+          target.add(rawRows);
         }
       }
     }
+  }
+
+  private SectionRollupCache.Section describeSection(int sectionId) {
+    return new SectionRollupCache.Section(
+        sectionId,
+        sections.countRows(sectionId),
+        Measure.BUILT_IN_AMOUNT_COUNT + layout.declaredColumns().amountCount(),
+        totals.rowCount(),
+        skippedRowCount ->
+            scanLaterRows(sectionId, skippedRowCount, Long.MIN_VALUE, Long.MAX_VALUE));
+  }
+
+  private Scan scanLaterRows(int sectionId, int skippedRowCount, long fromMs, long toMs) {
+    RowSelection selection =
+        new RowSelection(fromMs, toMs, sections.countRows(sectionId) - skippedRowCount, false);
+    sections.forEachLaterRun(
+        sectionId,
+        skippedRowCount,
+        (_, reference, count) -> selection.addRun(chunkKeys, reference, count));
+    return new MemtableScan(getDictionary(), chunks, layout.typeMask(), sectionId, selection);
   }
 
   /**
@@ -103,7 +135,7 @@ public final class MemtableView {
     int[] sectionIds = findSections(advertiser, fromMs, toMs);
     RowSelection[] selections = new RowSelection[sectionIds.length];
     if (advertiser != null) {
-      Arrays.setAll(selections, index -> selectRows(sectionIds[index], fromMs, toMs, true));
+      Arrays.setAll(selections, index -> selectRows(sectionIds[index], fromMs, toMs));
     } else if (sectionIds.length > 0) {
       // One sequential pass avoids the dependent cache misses of following each section's links.
       Arrays.setAll(
@@ -290,9 +322,8 @@ public final class MemtableView {
     }
   }
 
-  private RowSelection selectRows(int sectionId, long fromMs, long toMs, boolean keepsSortKeys) {
-    RowSelection selection =
-        new RowSelection(fromMs, toMs, sections.countRows(sectionId), keepsSortKeys);
+  private RowSelection selectRows(int sectionId, long fromMs, long toMs) {
+    RowSelection selection = new RowSelection(fromMs, toMs, sections.countRows(sectionId), true);
     sections.forEachRun(
         sectionId, (_, reference, count) -> selection.addRun(chunkKeys, reference, count));
     return selection;

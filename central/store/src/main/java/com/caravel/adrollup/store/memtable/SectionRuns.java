@@ -45,10 +45,20 @@ final class SectionRuns {
 
     /** Passes the runs of a section that has rows to consumer, newest first. */
     void forEachRun(int sectionId, RunConsumer consumer) {
-      for (int run = visibleLastRuns[indexesById.getOrDefault(sectionId, -1)];
-          run >= 0;
+      forEachLaterRun(sectionId, 0, consumer);
+    }
+
+    /**
+     * Leaves out the first skippedRowCount rows, which is the section's size in an earlier view.
+     */
+    void forEachLaterRun(int sectionId, int skippedRowCount, RunConsumer consumer) {
+      int index = indexesById.getOrDefault(sectionId, -1);
+      int run = visibleLastRuns[index];
+      for (int remainingCount = visibleRowCounts[index] - skippedRowCount;
+          remainingCount > 0;
           run = visibleRuns[run + 2]) {
         consumer.acceptRun(visibleRuns[run + 3], visibleRuns[run], visibleRuns[run + 1]);
+        remainingCount -= visibleRuns[run + 1];
       }
     }
 

@@ -1,7 +1,9 @@
 package com.caravel.adrollup.store.read;
 
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.HourDigest;
+import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
@@ -15,6 +17,8 @@ import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.ReplacedSeal;
 import com.caravel.adrollup.store.version.StoreView;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -68,10 +72,38 @@ final class ViewSealedRows implements SealedRows {
 
   @Override
   public boolean mayHaveUnsealedRows(long fromMs, long toMs) {
-    return view.version().getDays(fromMs, toMs).values().stream()
-            .flatMap(List::stream)
-            .anyMatch(partition -> !belongsToSeal(partition))
-        || view.listMemtables().stream().anyMatch(memtable -> memtable.overlapsRange(fromMs, toMs));
+    for (List<Partition> day : view.version().getDays(fromMs, toMs).values()) {
+      for (Partition partition : day) {
+        if (!belongsToSeal(partition)) {
+          return true;
+        }
+      }
+    }
+    return mayHaveUnflushedRows(fromMs, toMs);
+  }
+
+  @Override
+  public boolean mayHaveUnflushedRows(long fromMs, long toMs) {
+    for (MemtableView memtable : view.listMemtables()) {
+      if (memtable.overlapsRange(fromMs, toMs)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public Set<Long> listUnsealedAdvertisers(long dayStartMs) {
+    Set<Long> advertisers = new HashSet<>();
+    ReadBuffers buffers = new ReadBuffers();
+    for (Partition partition : view.version().getDay(dayStartMs)) {
+      if (!belongsToSeal(partition)) {
+        for (int code : Partition.listAdvertiserCodes(List.of(partition), buffers)) {
+          advertisers.add(partition.getDictionary().getLong(Dimension.ADVERTISER, code));
+        }
+      }
+    }
+    return advertisers;
   }
 
   /**
@@ -149,14 +181,14 @@ final class ViewSealedRows implements SealedRows {
   }
 
   private List<Segment> listSealedSegments(long dayStartMs) {
-    return Partition.listSegments(
-        view
-            .version()
-            .getDays(dayStartMs, dayStartMs + 1)
-            .getOrDefault(dayStartMs, List.of())
-            .stream()
-            .filter(this::belongsToSeal)
-            .toList());
+    List<Segment> segments = new ArrayList<>();
+    for (Partition partition :
+        view.version().getDays(dayStartMs, dayStartMs + 1).getOrDefault(dayStartMs, List.of())) {
+      if (belongsToSeal(partition)) {
+        segments.addAll(partition.segments());
+      }
+    }
+    return segments;
   }
 
   private boolean belongsToSeal(Partition partition) {

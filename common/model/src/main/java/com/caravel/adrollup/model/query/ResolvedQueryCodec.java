@@ -38,22 +38,12 @@ public final class ResolvedQueryCodec {
   private ResolvedQueryCodec() {}
 
   public static ObjectNode encodeQuery(ReportQuery query) {
-    TimeRange otherRange =
-        query.shift() != null
-            ? query.shift().target()
-            : Objects.requireNonNullElse(
-                query.options().comparisonRange(), new TimeRange(query.fromMs(), query.toMs()));
-    ZoneOffsets zone =
-        ZoneOffsets.of(
-            query.timeZone(),
-            Math.min(query.fromMs(), otherRange.fromMs()) - ZONE_MARGIN_MS,
-            Math.max(query.toMs(), otherRange.toMs()) + ZONE_MARGIN_MS);
     return ReportQueryWriter.writeQuery(query)
         .set(
             FIELD,
             Json.MAPPER.valueToTree(
                 new Resolution(
-                    zone,
+                    resolveZone(query),
                     query.shift(),
                     new TreeMap<>(query.currencies()),
                     query.currencyPeriods(),
@@ -77,8 +67,21 @@ public final class ResolvedQueryCodec {
         .build();
   }
 
+  /** Returns the offsets of the query's zone at all times that its answer depends on. */
+  static ZoneOffsets resolveZone(ReportQuery query) {
+    TimeRange otherRange =
+        query.shift() != null
+            ? query.shift().target()
+            : Objects.requireNonNullElse(
+                query.options().comparisonRange(), new TimeRange(query.fromMs(), query.toMs()));
+    return ZoneOffsets.of(
+        query.timeZone(),
+        Math.min(query.fromMs(), otherRange.fromMs()) - ZONE_MARGIN_MS,
+        Math.max(query.toMs(), otherRange.toMs()) + ZONE_MARGIN_MS);
+  }
+
   /** Leaves out the dimensions that query does not use, and the other metrics unless it has any. */
-  private static Schema trimSchema(ReportQuery query) {
+  static Schema trimSchema(ReportQuery query) {
     List<DeclaredField> used = query.listUsedFields();
     boolean usesFormula = used.stream().anyMatch(field -> field.kind() == FieldKind.METRIC);
     return query

@@ -34,6 +34,10 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
 
   private final ScheduledThreadPoolExecutor loopExecutor;
   private final LoopQueue readyTasks;
+
+  /** Asking the JVM reads the control group's files. */
+  private final int coreCount = Runtime.getRuntime().availableProcessors();
+
   private final boolean runsOnCallers;
   private final Map<WorkerPool, Executor> workers = new EnumMap<>(WorkerPool.class);
   private final List<ExecutorService> threadPools = new ArrayList<>();
@@ -125,8 +129,12 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public void startTask(WorkerPool pool, Runnable task) {
+    Objects.requireNonNull(workers.get(pool)).execute(() -> runOrHalt(task));
+  }
+
+  @Override
   public int getParallelism(WorkerPool pool) {
-    int coreCount = Runtime.getRuntime().availableProcessors();
     return switch (pool) {
       case DISK -> DISK_THREAD_COUNT;
       case ARCHIVE -> Math.max(MIN_ARCHIVE_THREAD_COUNT, 2 * coreCount);

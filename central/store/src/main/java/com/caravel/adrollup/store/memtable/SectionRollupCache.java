@@ -1,0 +1,149 @@
+package com.caravel.adrollup.store.memtable;
+
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.ScanRequest;
+import com.caravel.adrollup.store.memtable.SectionRollup.Axis;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rollups of a memtable's sections that reports have asked for. A section only grows, so a
+ * rollup of its first rows is valid for every view that has them, and a report reads only the later
+ * rows raw. Thread-safe.
+ */
+final class SectionRollupCache {
+  /** Fewer raw rows cost less than extending a rollup. */
+  private static final int MIN_ADDED_ROW_COUNT = 512;
+
+  private static final int MAX_AXIS_COUNT = 3;
+
+  /** All rollups together take at most a quarter of the memory of the memtable's rows. */
+  private static final int MAX_BYTES_PER_ROW = 22;
+
+  /** The sums of a section's first {@code sourceRowCount} rows. */
+  record Prefix(SectionRollup rollup, int sourceRowCount) {}
+
+  private record Key(int sectionId, List<Axis> axes) {}
+
+  private static final class Entry {
+    /** Set while a thread extends the rollup. */
+    final AtomicBoolean isLocked = new AtomicBoolean();
+
+    /** After a failure, the size of the section from which an extension is tried again. */
+    volatile long minRowCount;
+
+    volatile @Nullable Prefix prefix;
+  }
+
+  private final Map<Key, Entry> entriesByKey = new ConcurrentHashMap<>();
+  private final AtomicLong byteCount = new AtomicLong();
+
+  /**
+   * One view's rows of a section.
+   *
+   * @param rawRowSelector returns the raw rows after the given number of the section's first ones
+   */
+  record Section(
+      int id,
+      int rowCount,
+      int amountCount,
+      long memtableRowCount,
+      IntFunction<Scan> rawRowSelector) {}
+
+  long getByteCount() {
+    return byteCount.get();
+  }
+
+  /** Returns the rows in the range of {@code request} of a rollup that answers it, or null. */
+  @Nullable Prefix findPrefix(Section section, ScanRequest request) {
+    if (section.rowCount < MIN_ADDED_ROW_COUNT
+        || request.detail() != ScanRequest.Detail.SUMS
+        || request.fromMs() % SectionRollup.CELL_MS != 0
+        || request.toMs() % SectionRollup.CELL_MS != 0) {
+      return null;
+    }
+    List<Axis> axes = listAxes(request);
+    if (axes.size() > MAX_AXIS_COUNT) {
+      return null;
+    }
+    Entry entry = entriesByKey.computeIfAbsent(new Key(section.id, axes), _ -> new Entry());
+    Prefix prefix = extendPrefix(entry, section, axes);
+    if (prefix == null || prefix.sourceRowCount > section.rowCount) {
+      return null;
+    }
+    SectionRollup rows = prefix.rollup.selectRange(request.fromMs(), request.toMs());
+    return rows.fitsBuckets(request.bucketEnd()) ? new Prefix(rows, prefix.sourceRowCount) : null;
+  }
+
+  /** Extending copies the rollup, so it waits for half as many new rows. No thread waits for it. */
+  private @Nullable Prefix extendPrefix(Entry entry, Section section, List<Axis> axes) {
+    if (!needsExtension(entry, section) || !entry.isLocked.compareAndSet(false, true)) {
+      return entry.prefix;
+    }
+    try {
+      return needsExtension(entry, section) ? buildPrefix(entry, section, axes) : entry.prefix;
+    } catch (ArithmeticException _) {
+      // The engine sums the raw rows in 128 bits.
+      entry.minRowCount = Long.MAX_VALUE;
+      return entry.prefix;
+    } finally {
+      entry.isLocked.set(false);
+    }
+  }
+
+  /** Returns the rollup of all rows of {@code section}, and keeps it if the budget allows. */
+  private Prefix buildPrefix(Entry entry, Section section, List<Axis> axes) {
+    Prefix previous = entry.prefix;
+    SectionRollup rollup =
+        SectionRollupBuilder.buildRollup(
+            previous == null ? null : previous.rollup,
+            section.rawRowSelector.apply(previous == null ? 0 : previous.sourceRowCount),
+            axes,
+            section.amountCount);
+    Prefix extended = new Prefix(rollup, section.rowCount);
+    long addedBytes =
+        rollup.columns().countBytes()
+            - (previous == null ? 0 : previous.rollup.columns().countBytes());
+    if (byteCount.addAndGet(addedBytes) > MAX_BYTES_PER_ROW * section.memtableRowCount) {
+      byteCount.addAndGet(-addedBytes);
+      entry.minRowCount = 2L * section.rowCount;
+    } else {
+      entry.prefix = extended;
+    }
+    return extended;
+  }
+
+  private static boolean needsExtension(Entry entry, Section section) {
+    Prefix prefix = entry.prefix;
+    return section.rowCount >= entry.minRowCount
+        && (prefix == null
+            || section.rowCount - prefix.sourceRowCount
+                >= Math.max(MIN_ADDED_ROW_COUNT, prefix.rollup.getRowCount() / 2));
+  }
+
+  /** All requests that read only one group share a rollup by its tuples. */
+  private static List<Axis> listAxes(ScanRequest request) {
+    SortedMap<DimensionGroup, Axis> axesByGroup = new TreeMap<>();
+    Stream.concat(request.dimensions().stream(), request.condition().getDimensions().stream())
+        .forEach(
+            (Dimension dimension) ->
+                axesByGroup.merge(
+                    dimension.getGroup(),
+                    new Axis(dimension.getGroup(), dimension),
+                    (known, added) -> known.equals(added) ? known : new Axis(known.group(), null)));
+    return axesByGroup.size() == 1
+        ? List.of(new Axis(axesByGroup.firstKey(), null))
+        : new ArrayList<>(axesByGroup.values());
+  }
+}
