@@ -104,6 +104,11 @@ public final class Replica {
             environment.loop());
   }
 
+  /** Returns a view of the zones that were set last. */
+  public AdvertiserZones getAdvertiserZones() {
+    return (advertiser, timeMs) -> zones.getOffsetMs(advertiser, timeMs);
+  }
+
   /** Works like {@link ShardStore#setAdvertiserZones}, also before the store is open. */
   public void setAdvertiserZones(AdvertiserZones newZones) {
     zones = newZones;

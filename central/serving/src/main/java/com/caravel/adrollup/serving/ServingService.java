@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving;
 
+import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.serving.lifecycle.LayoutCatalog;
 import com.caravel.adrollup.serving.lifecycle.TableMaintainer;
@@ -71,7 +72,10 @@ public final class ServingService {
                 });
   }
 
-  /** Runs reports on this node's tables for some seconds, and completes with their number. */
+  /** Sets the zones whose days later tables sum. Call it on the event loop. */
+  public void setAdvertiserZones(AdvertiserZones zones) { catalog.setZones(zones); }
+
+/** Runs reports on this node's tables for some seconds, and completes with their number. */
   public CompletableFuture<Integer> warmUpScans() {
     return Futures.composeOn(environment.loop(), router::warmUpScans);
   }

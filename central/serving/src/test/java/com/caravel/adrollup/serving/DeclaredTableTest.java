@@ -1,5 +1,7 @@
 package com.caravel.adrollup.serving;
 
+import java.time.Instant;
+import com.caravel.adrollup.store.AdvertiserZones;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,7 +55,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DeclaredTableTest {
   private static final Catalog CATALOG = new Catalog(1, false, 100).withWideSchema();
   private static final long START_MS = ServingCluster.FIRST_DAY_MS;
-  private static final long END_MS = START_MS + 2 * TableSpec.CELL_MS;
+  private static final long END_MS = START_MS + ServingCluster.DAY_MS;
   private static final int EVENT_COUNT = 5_000;
   private static final List<Dimension> DECLARED = WideSchema.SCHEMA.listRollupDimensions();
 
@@ -77,12 +79,14 @@ class DeclaredTableTest {
           seed == 0
               ? BuildLimits.DEFAULT.withBytesPerEvent(60)
               : TestTables.TINY_LIMITS.withBytesPerEvent(30 * seed);
-      TableFile table = tables.buildTable(createSpec(DECLARED), events, limits);
+      // With the last seed, the days of the rollups are not those of the reports.
+      AdvertiserZones zones = (advertiser, timeMs) -> seed == 2 ? 3_600_000 : 1000L * CATALOG.getTimeZone(advertiser == CATALOG.getAdvertiserId(0) ? 0 : 1).getRules().getOffset(Instant.ofEpochMilli(timeMs)).getTotalSeconds();
+      TableFile table = tables.buildTable(createSpec(DECLARED), events, limits.withZones(zones));
       List<Rollup> rollups =
           table.readRollups(table.listSections(CATALOG.getAdvertiserId(0)).getFirst());
-      assertThat(rollups).hasSizeGreaterThan(DECLARED.size() / 2);
+      assertThat(rollups).hasSizeGreaterThan(DECLARED.size() / 2).anyMatch(rollup -> rollup.grid().isDaily());
 
-      int checkedCount = 0;
+      int checkedCount = 0;int cheapCount = 0;
       for (int index = 0; index < 120; index++) {
         ObjectNode dashboard = queries.getQuery(index, QueryClass.DASHBOARD).request().deepCopy();
         ObjectNode request =
@@ -108,10 +112,10 @@ class DeclaredTableTest {
                       expected.getRows(), TestTables.formatRows(query, actual)))
               .as("request=%s", request)
               .isEmpty();
-          checkedCount++;
+          checkedCount++;cheapCount += actual.getStats().getTotalRowCount() < EVENT_COUNT / 50 ? 1 : 0;
         }
       }
-      assertThat(checkedCount).isGreaterThan(80);
+      assertThat(checkedCount).isGreaterThan(80);assertThat(cheapCount).isPositive();
     }
   }
 

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving;
 
+import com.caravel.adrollup.store.AdvertiserZones;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.engine.aggregate.Resources;
@@ -43,7 +44,7 @@ class IcebergTest {
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
   private static final long START_MS = 20_000 * DAY_MS;
   private static final int DAY_COUNT = 3;
-  private static final BuildLimits LIMITS = new BuildLimits(2000, 1 << 20, 1 << 20, 128, 32, 16);
+  private static final BuildLimits LIMITS = new BuildLimits(2000, 1 << 20, 1 << 20, 128, 32, 16, AdvertiserZones.UTC);
   private static final String TOP_BY_COST =
       "'order_by':[{'field':'cost_micros','direction':'desc'}],'limit':3";
 

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving;
 
+import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.TextColumn;
@@ -29,7 +30,7 @@ import java.util.concurrent.Executor;
 /** Builds tables of events on a simulated disk. */
 final class TestTables implements AutoCloseable {
   /** Sizes at which a few thousand events have many rollups, tiles and leaves, and spill. */
-  static final BuildLimits TINY_LIMITS = new BuildLimits(400, 20_000, 1 << 20, 48, 12, 16);
+  static final BuildLimits TINY_LIMITS = new BuildLimits(400, 20_000, 1 << 20, 48, 12, 16, AdvertiserZones.UTC);
 
   final SimulatedDisk disk = new SimulatedDisk(1);
 

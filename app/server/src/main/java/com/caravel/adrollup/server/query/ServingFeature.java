@@ -37,7 +37,7 @@ public final class ServingFeature implements Feature {
         new ServingService(
             node.getComponent(QueryService.class), node.getComponent(Replica.class)::getStoreBytes);
     node.getMetrics().addSource(sink -> addMetrics(service.fetchStatus().join(), sink));
-    service.start();
+    service.setAdvertiserZones(node.getComponent(Replica.class).getAdvertiserZones());service.start();
     scheduleWarmUp(node.getComponent(QueryService.class), service);
   }
 

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.build;
 
+import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.serving.table.Leaf;
 import com.caravel.adrollup.serving.table.TableSpec;
@@ -16,6 +17,7 @@ import com.caravel.adrollup.serving.table.TupleList;
  * @param tileKeyCount about the most keys of a tile
  * @param leafKeyCount the most keys of a leaf
  * @param minRollupEntryCount a section with fewer entries has only the rollup with all dimensions
+ * @param zones those whose days the daily rollups follow
  */
 public record BuildLimits(
     double bytesPerEvent,
@@ -23,9 +25,9 @@ public record BuildLimits(
     int maxDictionaryBytes,
     int tileKeyCount,
     int leafKeyCount,
-    int minRollupEntryCount) {
+    int minRollupEntryCount, AdvertiserZones zones) {
   public static final BuildLimits DEFAULT =
-      new BuildLimits(8, 512L << 20, 128 << 20, 8192, Leaf.MAX_KEY_COUNT, 512);
+      new BuildLimits(8, 512L << 20, 128 << 20, 8192, Leaf.MAX_KEY_COUNT, 512, AdvertiserZones.UTC);
 
   private static final long MAX_DENSE_BYTES = 80 << 20;
   private static final int DENSE_COPY_COUNT = 5;
@@ -60,7 +62,11 @@ public record BuildLimits(
         maxDictionaryBytes,
         tileKeyCount,
         leafKeyCount,
-        minRollupEntryCount);
+        minRollupEntryCount, zones);
+  }
+
+  public BuildLimits withZones(AdvertiserZones newZones) {
+    return new BuildLimits(bytesPerEvent, maxRowBytes, maxDictionaryBytes, tileKeyCount, leafKeyCount, minRollupEntryCount, newZones);
   }
 
   public BuildLimits withMemory(long newMaxRowBytes, int newMaxDictionaryBytes) {
@@ -70,6 +76,6 @@ public record BuildLimits(
         newMaxDictionaryBytes,
         tileKeyCount,
         leafKeyCount,
-        minRollupEntryCount);
+        minRollupEntryCount, zones);
   }
 }

@@ -2,13 +2,13 @@ package com.caravel.adrollup.serving.build;
 
 /**
  * Replaces the codes of rows, which have {@code depths}, by those of their prefixes of {@code
- * targetDepths}. Immutable.
+ * targetDepths}, and their slots by those in {@code targetSlots}, unless that is empty. Immutable.
  */
 @SuppressWarnings("ArrayRecordComponent")
-record KeyShortener(RowLayout layout, int[] depths, int[] targetDepths) {
+record KeyShortener(RowLayout layout, int[] depths, int[] targetDepths, int[] targetSlots) {
   /** Returns one that changes no key. */
   static KeyShortener createIdentity(RowLayout layout) {
-    return new KeyShortener(layout, new int[0], new int[0]);
+    return new KeyShortener(layout, new int[0], new int[0], new int[0]);
   }
 
   /** Changes and returns {@code batch}. */
@@ -34,6 +34,13 @@ record KeyShortener(RowLayout layout, int[] depths, int[] targetDepths) {
             rowCount,
             axis,
             layout.axes.get(axis).getParentCodes(depth));
+      }
+    }
+    // The batch of a sample has only keys.
+    if (targetSlots.length > 0 && batch.columns.length > layout.keyWordCount) {
+      long[] slots = batch.columns[layout.keyWordCount];
+      for (int row = 0; row < rowCount; row++) {
+        slots[row] = targetSlots[(int) slots[row]];
       }
     }
     return batch;

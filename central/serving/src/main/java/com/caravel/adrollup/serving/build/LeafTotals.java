@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.build;
 
+import com.caravel.adrollup.serving.table.TimeGrid;
 import com.caravel.adrollup.serving.table.Block;
 import com.caravel.adrollup.serving.table.Leaf;
 import com.caravel.adrollup.serving.table.StoredSum;
@@ -13,10 +14,17 @@ final class LeafTotals {
   /** By type index and key, the total of each sum times {@link Fingerprints#hashSlot}. */
   final long[][] fingerprints;
 
+  /** By key, the same over all types, with the cells of {@link #dailyCells}. */
+  final long[] dailyFingerprints = new long[Leaf.MAX_KEY_COUNT];
+
   /** By sum and key, the total over all types. */
   final long[][] totals;
 
   private final TableFile table;
+
+/** By cell, that of its daily entry. It is empty without a daily grid. */
+private int[] dailyCells = {};
+
   private final Block block = new Block();
   private final int[] positions = new int[Leaf.MAX_CHUNK_ENTRY_COUNT];
   private final long[] values = new long[Leaf.MAX_CHUNK_ENTRY_COUNT];
@@ -31,10 +39,16 @@ final class LeafTotals {
     cumulativeSums = new long[totals.length][Leaf.MAX_KEY_COUNT];
   }
 
+  /** Makes later leaves also compute their {@link #dailyFingerprints}, if grid is daily. */
+  void setDailyGrid(TimeGrid grid) {
+    dailyCells = new int[grid.isDaily() ? table.getSpec().countCells() : 0];
+    Arrays.setAll(dailyCells, cell -> grid.findEntryCell(table.getSpec(), cell));
+  }
+
   /** Reads a leaf, and returns false if its chunks contradict each other. */
   boolean sumLeaf(long keysOffset) {
     leaf.loadLeaf(table, keysOffset);
-    clearColumns(fingerprints);
+    clearColumns(fingerprints);Arrays.fill(dailyFingerprints, 0, leaf.getKeyCount(), 0);
     clearColumns(totals);
     boolean isConsistent = true;
     for (int chunk = 0; chunk < leaf.getChunkCount(); chunk++) {
@@ -69,7 +83,10 @@ final class LeafTotals {
             weight
                 * values[entry]
                 * Fingerprints.hashSlot(
-                    typeCode, firstCell + (positions[entry] >>> keyBits), stored.number());
+                    typeCode, firstCell + (positions[entry] >>> keyBits), stored.number()); }
+      for (int entry = 0; dailyCells.length > 0 && entry < entryCount; entry++) {
+        int cell = dailyCells[Math.min(dailyCells.length - 1, positions[entry] >>> keyBits)];
+        dailyFingerprints[positions[entry] & ((1 << keyBits) - 1)] += weight * values[entry] * Fingerprints.hashSlot(typeCode, firstCell + cell, stored.number());
       }
     }
     return positions[entryCount - 1] >>> keyBits < leaf.getEndCell(chunk);

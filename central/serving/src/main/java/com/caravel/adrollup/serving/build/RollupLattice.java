@@ -11,8 +11,9 @@ import java.util.stream.IntStream;
  * Numbers all rollups that a table can have. An id is the mixed-radix number of the depths, so a
  * rollup's id exceeds those of the others that it covers. Immutable.
  *
- * <p>Declared axes share the highest digit, so a rollup has at most one of them. The base of such a
- * table has all, and is the only id that is not <i>regular</i>.
+ * <p>Declared axes share the next digit, so a rollup has at most one of them. Few rollups of such a
+ * table by quarter hour fit its budget, so the <i>regular</i> ids are daily ones. The same rollups by
+ * quarter hour follow, and then the base, which has all axes.
  */
 final class RollupLattice {
   /**
@@ -27,6 +28,9 @@ final class RollupLattice {
   private static final double DASHBOARD_LEADING_DIMENSION_SHARE = 0.22;
   private static final double DASHBOARD_DIMENSION_SHARE = 0.08;
   private static final double AD_HOC_DIMENSION_SHARE = 0.33;
+
+  /** The reads of a table that divide a day. A fifth of dashboards do, but each reads few days. */
+  private static final double INTRADAY_SHARE = 0.06;
 
   /** The built-in dimensions that a rollup may combine with a declared one. */
   private static final Set<Dimension> DECLARED_COMPANIONS =
@@ -83,7 +87,7 @@ final class RollupLattice {
       steps[builtInAxisCount + index] = (index + 1) * builtInSize;
     }
     regularSize = (declaredCount + 1) * builtInSize;
-    size = regularSize + Math.min(1, declaredCount);
+    size = declaredCount == 0 ? regularSize : 2 * regularSize + 1;
     depths = new int[size][steps.length];
     coveredIds = new int[size][];
     reportShares = new double[size];
@@ -111,6 +115,11 @@ final class RollupLattice {
                         required, fullDepths, AD_HOC_DIMENSION_SHARE, AD_HOC_DIMENSION_SHARE);
       }
     }
+    for (int id = 0; isDaily(id); id++) {
+      depths[regularSize + id] = depths[id];
+      coveredIds[regularSize + id] = IntStream.concat(Arrays.stream(coveredIds[id]), Arrays.stream(coveredIds[id]).map(covered -> regularSize + covered)).toArray();
+      reportShares[regularSize + id] = INTRADAY_SHARE * reportShares[id];
+    }
     Arrays.setAll(depths[getBaseId()], fullDepths::get);
     coveredIds[getBaseId()] = IntStream.range(0, size).toArray();
   }
@@ -127,7 +136,9 @@ final class RollupLattice {
     return covered;
   }
 
-  int getBaseId() {
+  boolean isDaily(int id) { return id < regularSize && size > regularSize; }
+
+int getBaseId() {
     return size - 1;
   }
 

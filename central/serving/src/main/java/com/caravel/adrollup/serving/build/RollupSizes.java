@@ -31,7 +31,7 @@ final class RollupSizes {
   /** By axis and depth minus 1, the code of each sampled entry. */
   private final int[][][] sample;
 
-  RollupSizes(RollupLattice lattice, RowLayout layout, RowSet entries) throws IOException {
+  RollupSizes(RollupLattice lattice, RowLayout layout, RowSet entries, int[] dailySlots) throws IOException {
     this.lattice = lattice;
     this.layout = layout;
     keyCounts = new double[lattice.size];
@@ -42,6 +42,8 @@ final class RollupSizes {
     int[] slots = drawSample(entries);
     int[] slotCounts = new int[layout.typeCount * layout.cellCount];
     Arrays.stream(slots).forEach(slot -> slotCounts[slot]++);
+    int[] dailyCounts = new int[slotCounts.length];
+    Arrays.stream(slots).forEach(slot -> dailyCounts[dailySlots[slot]]++);
     int probeCount =
         Math.min(
             sampleSize,
@@ -50,11 +52,11 @@ final class RollupSizes {
     for (int index = 0; index < probeCount; index++) {
       int probe = (int) ((2L * index + 1) * sampleSize / (2L * probeCount));
       double slotShare = (double) slotCounts[slots[probe]] / sampleSize;
-      double[] shares = estimateShares(probe);
+      double dailyShare = (double) dailyCounts[dailySlots[slots[probe]]] / sampleSize;double[] shares = estimateShares(probe);
       for (int id = 0; id < lattice.size; id++) {
         double otherCount = shares[id] * entries.count();
         keyCounts[id] += entriesPerProbe * expectReciprocal(otherCount);
-        entryCounts[id] += entriesPerProbe * expectReciprocal(otherCount * slotShare);
+        entryCounts[id] += entriesPerProbe * expectReciprocal(otherCount * (lattice.isDaily(id) ? dailyShare : slotShare));
       }
     }
   }
@@ -124,6 +126,7 @@ final class RollupSizes {
         }
       }
       shares[id] = Math.min(share, maxShare);
+if (lattice.isDaily(id)) { shares[lattice.regularSize + id] = shares[id]; }
     }
     return shares;
   }

@@ -266,7 +266,7 @@ public final class TableFileBuilder implements Closeable {
     stagedRows.releaseRows();
     RollupLattice lattice = new RollupLattice(axes, codes, findPartitionAxis());
     SectionWriter sectionWriter =
-        new SectionWriter(layout, lattice, limits, writer, scratch, helpers);
+        new SectionWriter(spec, layout, lattice, limits, writer, scratch, helpers);
     List<Section> sections = new ArrayList<>();
     for (int index = 0; index < totals.size(); index++) {
       SectionTotals section = totals.get(index);

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.lifecycle;
 
+import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
@@ -60,7 +61,7 @@ public final class LayoutCatalog {
   private SealMonitor.@Nullable ClusterDays days;
 
   private Map<Long, ResealWait> waitsByDay = new HashMap<>();
-  private long pollCount;
+  private AdvertiserZones zones = AdvertiserZones.UTC;private long pollCount;
   private TablePlacement placement;
   private long monitorChangeCount = -1;
   private long topologyVersion = -1;
@@ -106,7 +107,11 @@ public final class LayoutCatalog {
         .thenCompose(_ -> openDays.loadLayouts());
   }
 
-  public TablePlacement getPlacement() {
+  public void setZones(AdvertiserZones newZones) { zones = newZones; }
+
+AdvertiserZones getZones() { return zones; }
+
+public TablePlacement getPlacement() {
     return placement;
   }
 

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.scan;
 
+import com.caravel.adrollup.serving.table.TimeGrid;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeBucket;
 import com.caravel.adrollup.model.query.TimeBuckets;
@@ -62,6 +63,16 @@ final class CellRuns {
             && zone.listTransitions(query.fromMs(), query.toMs()).stream()
                 .mapToLong(transition -> transition.getInstant().toEpochMilli())
                 .allMatch(timeMs -> isAligned(timeMs) && hasAlignedOffset(zone, timeMs)));
+  }
+
+  /** Returns whether each run consists of whole entries of {@code grid}. */
+  boolean fitGrid(TableSpec spec, TimeGrid grid) {
+    for (int run = 0; grid.isDaily() && run < startCells.length; run++) {
+      if (!grid.hasBoundary(spec, startCells[run]) || !grid.hasBoundary(spec, endCells[run])) {
+        return false;
+      }
+    }
+    return true;
   }
 
   int getRunCount() {

@@ -45,8 +45,8 @@ final class RollupChoice {
     }
   }
 
-  /** Returns the index of the cheapest of {@code rollups} that has the axes and those types. */
-  int chooseRollup(List<Rollup> rollups, int[] typeIndexes, boolean allowsIcebergs) {
+  /** Returns the index of the cheapest of {@code rollups} that has the axes, types and runs. */
+  int chooseRollup(List<Rollup> rollups, int[] typeIndexes, CellRuns runs, boolean allowsIcebergs) {
     int cheapest = 0;
     for (int index = 1; index < rollups.size(); index++) {
       Rollup rollup = rollups.get(index);
@@ -57,7 +57,7 @@ final class RollupChoice {
       for (int typeIndex : typeIndexes) {
         isBetter &= rollup.hasType(typeIndex);
       }
-      if (isBetter && (!rollup.isIceberg() || (allowsIcebergs && isUsable(rollup)))) {
+      if (isBetter && runs.fitGrid(table.getSpec(), rollup.grid()) && (!rollup.isIceberg() || (allowsIcebergs && isUsable(rollup)))) {
         cheapest = index;
       }
     }

@@ -103,19 +103,7 @@ final class ShardDayStores implements AutoCloseable {
                         options.seed, options.dayEventCount, options.storedDayCount, shardIndex));
     Path loadedMarker = directory.resolve("loaded");
     StandaloneStore shard = StandaloneStore.open(loop, directory, createSettings(sample));
-    Map<Long, ZoneId> zones =
-        sample.ranks().stream()
-            .collect(Collectors.toMap(catalog::getAdvertiserId, catalog::getTimeZone));
-    shard
-        .store()
-        .setAdvertiserZones(
-            (advertiser, timeMs) ->
-                1000L
-                    * zones
-                        .getOrDefault(advertiser, ZoneOffset.UTC)
-                        .getRules()
-                        .getOffset(Instant.ofEpochMilli(timeMs))
-                        .getTotalSeconds());
+    shard.store().setAdvertiserZones(StandaloneStore.createZones(catalog, sample.ranks()));
     CpuMeter meter = new CpuMeter();
     AdvertiserSample.Events events = sample.createEvents(catalog, options, shardIndex);
     if (!Files.exists(loadedMarker)) {

@@ -1,5 +1,12 @@
 package com.caravel.adrollup.benchmarks.store;
 
+import java.util.stream.Collectors;
+import java.util.Collection;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.ZoneId;
+import com.caravel.adrollup.workload.Catalog;
+import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.benchmarks.scale.InMemoryNetwork;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -68,5 +75,12 @@ public record StandaloneStore(ThreadEventLoop loop, ShardStore store) {
 
   private CompletableFuture<?> foldBatch(EventBatch batch) {
     return Futures.composeOn(loop, () -> store.fold(List.of(batch), Coverage.EMPTY, Map.of()));
+  }
+
+  /** Returns the zones that catalog has for the advertisers of ranks, and UTC for any other. */
+  public static AdvertiserZones createZones(Catalog catalog, Collection<Integer> ranks) {
+    Map<Long, ZoneId> zones = ranks.stream().collect(Collectors.toMap(catalog::getAdvertiserId, catalog::getTimeZone));
+    return (advertiser, timeMs) ->
+        1000L * zones.getOrDefault(advertiser, ZoneOffset.UTC).getRules().getOffset(Instant.ofEpochMilli(timeMs)).getTotalSeconds();
   }
 }
