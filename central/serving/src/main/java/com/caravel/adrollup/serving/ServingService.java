@@ -1,6 +1,5 @@
 package com.caravel.adrollup.serving;
 
-import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.serving.lifecycle.LayoutCatalog;
 import com.caravel.adrollup.serving.lifecycle.TableMaintainer;
@@ -10,6 +9,7 @@ import com.caravel.adrollup.serving.placement.ServingSettings;
 import com.caravel.adrollup.serving.routing.TableRouter;
 import com.caravel.adrollup.serving.shard.SealExporter;
 import com.caravel.adrollup.serving.shard.SealIndex;
+import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -73,9 +73,11 @@ public final class ServingService {
   }
 
   /** Sets the zones whose days later tables sum. Call it on the event loop. */
-  public void setAdvertiserZones(AdvertiserZones zones) { catalog.setZones(zones); }
+  public void setAdvertiserZones(AdvertiserZones zones) {
+    catalog.setZones(zones);
+  }
 
-/** Runs reports on this node's tables for some seconds, and completes with their number. */
+  /** Runs reports on this node's tables for some seconds, and completes with their number. */
   public CompletableFuture<Integer> warmUpScans() {
     return Futures.composeOn(environment.loop(), router::warmUpScans);
   }

@@ -1,7 +1,5 @@
 package com.caravel.adrollup.serving;
 
-import java.time.Instant;
-import com.caravel.adrollup.store.AdvertiserZones;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +28,7 @@ import com.caravel.adrollup.serving.table.Rollup;
 import com.caravel.adrollup.serving.table.TableFile;
 import com.caravel.adrollup.serving.table.TableSpec;
 import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.WorkerPool;
 import com.caravel.adrollup.workload.Catalog;
@@ -42,6 +41,7 @@ import com.caravel.adrollup.workload.reference.ReferenceReport;
 import com.caravel.adrollup.workload.reference.RowComparison;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -80,13 +80,25 @@ class DeclaredTableTest {
               ? BuildLimits.DEFAULT.withBytesPerEvent(60)
               : TestTables.TINY_LIMITS.withBytesPerEvent(30 * seed);
       // With the last seed, the days of the rollups are not those of the reports.
-      AdvertiserZones zones = (advertiser, timeMs) -> seed == 2 ? 3_600_000 : 1000L * CATALOG.getTimeZone(advertiser == CATALOG.getAdvertiserId(0) ? 0 : 1).getRules().getOffset(Instant.ofEpochMilli(timeMs)).getTotalSeconds();
+      AdvertiserZones zones =
+          (advertiser, timeMs) ->
+              seed == 2
+                  ? 3_600_000
+                  : 1000L
+                      * CATALOG
+                          .getTimeZone(advertiser == CATALOG.getAdvertiserId(0) ? 0 : 1)
+                          .getRules()
+                          .getOffset(Instant.ofEpochMilli(timeMs))
+                          .getTotalSeconds();
       TableFile table = tables.buildTable(createSpec(DECLARED), events, limits.withZones(zones));
       List<Rollup> rollups =
           table.readRollups(table.listSections(CATALOG.getAdvertiserId(0)).getFirst());
-      assertThat(rollups).hasSizeGreaterThan(DECLARED.size() / 2).anyMatch(rollup -> rollup.grid().isDaily());
+      assertThat(rollups)
+          .hasSizeGreaterThan(DECLARED.size() / 2)
+          .anyMatch(rollup -> rollup.grid().isDaily());
 
-      int checkedCount = 0;int cheapCount = 0;
+      int checkedCount = 0;
+      int cheapCount = 0;
       for (int index = 0; index < 120; index++) {
         ObjectNode dashboard = queries.getQuery(index, QueryClass.DASHBOARD).request().deepCopy();
         ObjectNode request =
@@ -112,10 +124,12 @@ class DeclaredTableTest {
                       expected.getRows(), TestTables.formatRows(query, actual)))
               .as("request=%s", request)
               .isEmpty();
-          checkedCount++;cheapCount += actual.getStats().getTotalRowCount() < EVENT_COUNT / 50 ? 1 : 0;
+          checkedCount++;
+          cheapCount += actual.getStats().getTotalRowCount() < EVENT_COUNT / 50 ? 1 : 0;
         }
       }
-      assertThat(checkedCount).isGreaterThan(80);assertThat(cheapCount).isPositive();
+      assertThat(checkedCount).isGreaterThan(80);
+      assertThat(cheapCount).isPositive();
     }
   }
 

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.serving;
 
-import com.caravel.adrollup.store.AdvertiserZones;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.engine.aggregate.Resources;
@@ -23,6 +22,7 @@ import com.caravel.adrollup.serving.table.TableFile;
 import com.caravel.adrollup.serving.table.TablePartition;
 import com.caravel.adrollup.serving.table.TableSpec;
 import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.transport.WorkerPool;
 import com.caravel.adrollup.workload.reference.ReferenceReport;
 import com.caravel.adrollup.workload.reference.RowComparison;
@@ -44,7 +44,8 @@ class IcebergTest {
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
   private static final long START_MS = 20_000 * DAY_MS;
   private static final int DAY_COUNT = 3;
-  private static final BuildLimits LIMITS = new BuildLimits(2000, 1 << 20, 1 << 20, 128, 32, 16, AdvertiserZones.UTC);
+  private static final BuildLimits LIMITS =
+      new BuildLimits(2000, 1 << 20, 1 << 20, 128, 32, 16, AdvertiserZones.UTC);
   private static final String TOP_BY_COST =
       "'order_by':[{'field':'cost_micros','direction':'desc'}],'limit':3";
 

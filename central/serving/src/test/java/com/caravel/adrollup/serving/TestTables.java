@@ -1,6 +1,5 @@
 package com.caravel.adrollup.serving;
 
-import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.TextColumn;
@@ -19,6 +18,7 @@ import com.caravel.adrollup.serving.table.TableFile;
 import com.caravel.adrollup.serving.table.TablePartition;
 import com.caravel.adrollup.serving.table.TableSpec;
 import com.caravel.adrollup.simulation.SimulatedDisk;
+import com.caravel.adrollup.store.AdvertiserZones;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -30,7 +30,8 @@ import java.util.concurrent.Executor;
 /** Builds tables of events on a simulated disk. */
 final class TestTables implements AutoCloseable {
   /** Sizes at which a few thousand events have many rollups, tiles and leaves, and spill. */
-  static final BuildLimits TINY_LIMITS = new BuildLimits(400, 20_000, 1 << 20, 48, 12, 16, AdvertiserZones.UTC);
+  static final BuildLimits TINY_LIMITS =
+      new BuildLimits(400, 20_000, 1 << 20, 48, 12, 16, AdvertiserZones.UTC);
 
   final SimulatedDisk disk = new SimulatedDisk(1);
 

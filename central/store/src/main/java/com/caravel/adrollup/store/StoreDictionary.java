@@ -45,6 +45,14 @@ public interface StoreDictionary {
   byte[] getUtf8(Dimension dimension, int valueCode);
 
   /**
+   * Returns a hash of the value in a tuple of a declared dimension, which is the same in all
+   * dictionaries. A stored one need not read the value.
+   */
+  default long hashDeclaredValue(Dimension dimension, int tupleCode) {
+    throw new UnsupportedOperationException("Only a stored dictionary has declared values");
+  }
+
+  /**
    * Loads the values of valueCodes[0, count) into the CPU cache, with overlapping misses. The
    * caller must store the result, which only keeps the loads alive.
    */

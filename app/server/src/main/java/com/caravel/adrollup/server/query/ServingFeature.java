@@ -37,7 +37,8 @@ public final class ServingFeature implements Feature {
         new ServingService(
             node.getComponent(QueryService.class), node.getComponent(Replica.class)::getStoreBytes);
     node.getMetrics().addSource(sink -> addMetrics(service.fetchStatus().join(), sink));
-    service.setAdvertiserZones(node.getComponent(Replica.class).getAdvertiserZones());service.start();
+    service.setAdvertiserZones(node.getComponent(Replica.class).getAdvertiserZones());
+    service.start();
     scheduleWarmUp(node.getComponent(QueryService.class), service);
   }
 

@@ -7,10 +7,12 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.StoreDictionary;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
@@ -79,7 +81,9 @@ final class CombinedDictionary implements StoreDictionary {
 
   @Override
   public int getOrderedValueCount(Dimension dimension) {
-    return generations.isEmpty() ? 0 : generations.getFirst().getOrderedValueCount(dimension);
+    return generations.isEmpty() || dimension.isDeclared()
+        ? 0
+        : generations.getFirst().getOrderedValueCount(dimension);
   }
 
   @Override
@@ -110,7 +114,8 @@ final class CombinedDictionary implements StoreDictionary {
   }
 
   private Values getValues(Dimension dimension) {
-    return valuesByDimension.computeIfAbsent(dimension, Values::new);
+    Values values = valuesByDimension.get(dimension);
+    return values != null ? values : valuesByDimension.computeIfAbsent(dimension, Values::new);
   }
 
   private int[] computeOffsets(ToIntFunction<StoreDictionary> codeCount) {
@@ -126,13 +131,19 @@ final class CombinedDictionary implements StoreDictionary {
     return BinarySearch.findFirst(offsets.length - 2, index -> code < offsets[index + 1]);
   }
 
-  /** The combined value codes of one dimension. */
+  /**
+   * The combined value codes of one dimension. A value that the first generation has keeps that
+   * code, unless the dimension is declared. No generation then has most of its values, so searching
+   * the first would be in vain, and the stored hashes of its tuples spare reading most values.
+   */
   private final class Values {
     final int[] offsets;
     private final Dimension dimension;
     private final int[] groupOffsets;
 
-    /** Maps a concatenated code to its combined code. */
+    /**
+     * Maps a concatenated value code, or a declared dimension's tuple code, to its combined code.
+     */
     private final CodeCache combinedCodes;
 
     /**
@@ -146,11 +157,16 @@ final class CombinedDictionary implements StoreDictionary {
       groupOffsets = getTupleOffsets(dimension.getGroup());
       offsets = computeOffsets(generation -> generation.getValueCount(dimension));
       combinedCodes =
-          new CodeCache(Math.min(rowCount, offsets[generations.size()]), memory, this::combineCode);
+          new CodeCache(
+              Math.min(rowCount, offsets[generations.size()]),
+              memory,
+              dimension.isDeclared() ? this::combineDeclaredTuple : this::combineCode);
       long entryCount =
-          generations.size() <= 2
-              ? 0
-              : Math.min(rowCount, offsets[generations.size()] - offsets[1]);
+          dimension.isDeclared()
+              ? Math.min(rowCount, offsets[generations.size()])
+              : generations.size() <= 2
+                  ? 0
+                  : Math.min(rowCount, offsets[generations.size()] - offsets[1]);
       int slotCount = Integer.highestOneBit(Math.clamp(3 * entryCount, 0, 1 << 30));
       while (slotCount > 0 && !memory.tryReserve((long) Long.BYTES * slotCount)) {
         slotCount /= 2;
@@ -159,6 +175,9 @@ final class CombinedDictionary implements StoreDictionary {
     }
 
     int projectCode(int tupleCode) {
+      if (dimension.isDeclared()) {
+        return combinedCodes.applyAsInt(tupleCode);
+      }
       int index = findGeneration(groupOffsets, tupleCode);
       int code =
           offsets[index]
@@ -179,7 +198,7 @@ final class CombinedDictionary implements StoreDictionary {
         minTuple = Math.min(minTuple, tupleCodes[row]);
         maxTuple = Math.max(maxTuple, tupleCodes[row]);
       }
-      if (minTuple < startTuple || maxTuple >= groupOffsets[index + 1]) {
+      if (dimension.isDeclared() || minTuple < startTuple || maxTuple >= groupOffsets[index + 1]) {
         for (int row = 0; row < count; row++) {
           valueCodes[row] = projectCode(tupleCodes[row]);
         }
@@ -197,32 +216,77 @@ final class CombinedDictionary implements StoreDictionary {
     }
 
     int findCombinedCode(ToIntFunction<StoreDictionary> lookup) {
+      if (dimension.isDeclared()) {
+        return findDeclaredCode(lookup);
+      }
       int code = findCode(lookup, generations.size());
       return code < 0 || code < offsets[1] ? code : combinedCodes.applyAsInt(code);
     }
 
+    private int findDeclaredCode(ToIntFunction<StoreDictionary> lookup) {
+      for (int index = 0; index < generations.size(); index++) {
+        int code = lookup.applyAsInt(generations.get(index));
+        int tuple =
+            code < 0
+                ? -1
+                : generations.get(index).findTuples(dimension, code).findFirst().orElse(-1);
+        if (tuple >= 0 && tuple < groupOffsets[index + 1] - groupOffsets[index]) {
+          return combinedCodes.applyAsInt(groupOffsets[index] + tuple);
+        }
+      }
+      return -1;
+    }
+
+    private int combineDeclaredTuple(int tupleCode) {
+      int index = findGeneration(groupOffsets, tupleCode);
+      StoreDictionary generation = generations.get(index);
+      int tuple = tupleCode - groupOffsets[index];
+      int code = offsets[index] + generation.getValueCode(dimension, tuple);
+      return internCode(
+          code, Long.hashCode(generation.hashDeclaredValue(dimension, tuple)), () -> code);
+    }
+
     private int combineCode(int code) {
       Object value = readValue(code);
-      ToIntFunction<StoreDictionary> lookup =
-          value instanceof Long id
-              ? generation -> generation.findValueCode(dimension, id)
-              : generation -> generation.findValueCode(dimension, (String) value);
-      int hash = GroupHash.hashLong(value.hashCode());
+      return internCode(
+          code,
+          GroupHash.hashLong(value.hashCode()),
+          () -> {
+            int firstCode = findCode(createLookup(value), 1);
+            return firstCode < 0 ? code : firstCode;
+          });
+    }
+
+    /**
+     * Returns the combined code of the value of {@code code}, which is {@code newCode} if it is
+     * new.
+     */
+    private int internCode(int code, int hash, IntSupplier newCode) {
       for (int probe = 0; probe < Math.min(MAX_PROBE_COUNT, slots.length()); probe++) {
         int index = (hash + probe) & (slots.length() - 1);
         if (slots.get(index) == 0) {
-          int firstCode = findCode(lookup, 1);
-          slots.compareAndSet(
-              index, 0, ((long) hash << Integer.SIZE) | ((firstCode < 0 ? code : firstCode) + 1));
+          slots.compareAndSet(index, 0, ((long) hash << Integer.SIZE) | (newCode.getAsInt() + 1));
         }
         int candidate = (int) slots.get(index) - 1;
         if ((int) (slots.get(index) >>> Integer.SIZE) == hash
-            && (candidate == code || readValue(candidate).equals(value))) {
+            && (candidate == code || haveEqualValues(candidate, code))) {
           return candidate;
         }
       }
-      int earlierCode = findCode(lookup, findGeneration(offsets, code));
+      int earlierCode = findCode(createLookup(readValue(code)), findGeneration(offsets, code));
       return earlierCode < 0 ? code : earlierCode;
+    }
+
+    private boolean haveEqualValues(int code, int otherCode) {
+      return dimension.isNumeric()
+          ? getLong(dimension, code) == getLong(dimension, otherCode)
+          : Arrays.equals(getUtf8(dimension, code), getUtf8(dimension, otherCode));
+    }
+
+    private ToIntFunction<StoreDictionary> createLookup(Object value) {
+      return value instanceof Long id
+          ? generation -> generation.findValueCode(dimension, id)
+          : generation -> generation.findValueCode(dimension, (String) value);
     }
 
     private Object readValue(int code) {

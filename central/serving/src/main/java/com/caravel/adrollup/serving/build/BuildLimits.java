@@ -1,10 +1,10 @@
 package com.caravel.adrollup.serving.build;
 
-import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.serving.table.Leaf;
 import com.caravel.adrollup.serving.table.TableSpec;
 import com.caravel.adrollup.serving.table.TupleList;
+import com.caravel.adrollup.store.AdvertiserZones;
 
 /**
  * The resources of one build, and the sizes of a table's parts. They never affect reports' results.
@@ -25,7 +25,8 @@ public record BuildLimits(
     int maxDictionaryBytes,
     int tileKeyCount,
     int leafKeyCount,
-    int minRollupEntryCount, AdvertiserZones zones) {
+    int minRollupEntryCount,
+    AdvertiserZones zones) {
   public static final BuildLimits DEFAULT =
       new BuildLimits(8, 512L << 20, 128 << 20, 8192, Leaf.MAX_KEY_COUNT, 512, AdvertiserZones.UTC);
 
@@ -62,11 +63,19 @@ public record BuildLimits(
         maxDictionaryBytes,
         tileKeyCount,
         leafKeyCount,
-        minRollupEntryCount, zones);
+        minRollupEntryCount,
+        zones);
   }
 
   public BuildLimits withZones(AdvertiserZones newZones) {
-    return new BuildLimits(bytesPerEvent, maxRowBytes, maxDictionaryBytes, tileKeyCount, leafKeyCount, minRollupEntryCount, newZones);
+    return new BuildLimits(
+        bytesPerEvent,
+        maxRowBytes,
+        maxDictionaryBytes,
+        tileKeyCount,
+        leafKeyCount,
+        minRollupEntryCount,
+        newZones);
   }
 
   public BuildLimits withMemory(long newMaxRowBytes, int newMaxDictionaryBytes) {
@@ -76,6 +85,7 @@ public record BuildLimits(
         newMaxDictionaryBytes,
         tileKeyCount,
         leafKeyCount,
-        minRollupEntryCount, zones);
+        minRollupEntryCount,
+        zones);
   }
 }

@@ -1,10 +1,10 @@
 package com.caravel.adrollup.serving.build;
 
-import com.caravel.adrollup.serving.table.TimeGrid;
 import com.caravel.adrollup.serving.table.Block;
 import com.caravel.adrollup.serving.table.Leaf;
 import com.caravel.adrollup.serving.table.StoredSum;
 import com.caravel.adrollup.serving.table.TableFile;
+import com.caravel.adrollup.serving.table.TimeGrid;
 import java.util.Arrays;
 
 /** Sums the entries of a leaf by key, and checks them against its checkpoints. Not thread-safe. */
@@ -22,8 +22,8 @@ final class LeafTotals {
 
   private final TableFile table;
 
-/** By cell, that of its daily entry. It is empty without a daily grid. */
-private int[] dailyCells = {};
+  /** By cell, that of its daily entry. It is empty without a daily grid. */
+  private int[] dailyCells = {};
 
   private final Block block = new Block();
   private final int[] positions = new int[Leaf.MAX_CHUNK_ENTRY_COUNT];
@@ -48,7 +48,8 @@ private int[] dailyCells = {};
   /** Reads a leaf, and returns false if its chunks contradict each other. */
   boolean sumLeaf(long keysOffset) {
     leaf.loadLeaf(table, keysOffset);
-    clearColumns(fingerprints);Arrays.fill(dailyFingerprints, 0, leaf.getKeyCount(), 0);
+    clearColumns(fingerprints);
+    Arrays.fill(dailyFingerprints, 0, leaf.getKeyCount(), 0);
     clearColumns(totals);
     boolean isConsistent = true;
     for (int chunk = 0; chunk < leaf.getChunkCount(); chunk++) {
@@ -83,10 +84,14 @@ private int[] dailyCells = {};
             weight
                 * values[entry]
                 * Fingerprints.hashSlot(
-                    typeCode, firstCell + (positions[entry] >>> keyBits), stored.number()); }
+                    typeCode, firstCell + (positions[entry] >>> keyBits), stored.number());
+      }
       for (int entry = 0; dailyCells.length > 0 && entry < entryCount; entry++) {
         int cell = dailyCells[Math.min(dailyCells.length - 1, positions[entry] >>> keyBits)];
-        dailyFingerprints[positions[entry] & ((1 << keyBits) - 1)] += weight * values[entry] * Fingerprints.hashSlot(typeCode, firstCell + cell, stored.number());
+        dailyFingerprints[positions[entry] & ((1 << keyBits) - 1)] +=
+            weight
+                * values[entry]
+                * Fingerprints.hashSlot(typeCode, firstCell + cell, stored.number());
       }
     }
     return positions[entryCount - 1] >>> keyBits < leaf.getEndCell(chunk);

@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
  * rollup's id exceeds those of the others that it covers. Immutable.
  *
  * <p>Declared axes share the next digit, so a rollup has at most one of them. Few rollups of such a
- * table by quarter hour fit its budget, so the <i>regular</i> ids are daily ones. The same rollups by
- * quarter hour follow, and then the base, which has all axes.
+ * table by quarter hour fit its budget, so the <i>regular</i> ids are daily ones. The same rollups
+ * by quarter hour follow, and then the base, which has all axes.
  */
 final class RollupLattice {
   /**
@@ -30,16 +30,19 @@ final class RollupLattice {
   private static final double AD_HOC_DIMENSION_SHARE = 0.33;
 
   /** The reads of a table that divide a day. A fifth of dashboards do, but each reads few days. */
-  private static final double INTRADAY_SHARE = 0.06;
+  private static final double INTRADAY_SHARE = 0.15;
 
-  /** The built-in dimensions that a rollup may combine with a declared one. */
+  /**
+   * The built-in dimensions that a rollup may combine with a declared one. The base is cut by ads
+   * first, so a filter on a creative reads little of it.
+   */
   private static final Set<Dimension> DECLARED_COMPANIONS =
       Set.of(
           Dimension.CAMPAIGN,
-          Dimension.AD_GROUP,
-          Dimension.CREATIVE,
           Dimension.COUNTRY,
           Dimension.DEVICE,
+          Dimension.OS,
+          Dimension.BROWSER,
           Dimension.AD_FORMAT);
 
   final int size;
@@ -117,7 +120,11 @@ final class RollupLattice {
     }
     for (int id = 0; isDaily(id); id++) {
       depths[regularSize + id] = depths[id];
-      coveredIds[regularSize + id] = IntStream.concat(Arrays.stream(coveredIds[id]), Arrays.stream(coveredIds[id]).map(covered -> regularSize + covered)).toArray();
+      coveredIds[regularSize + id] =
+          IntStream.concat(
+                  Arrays.stream(coveredIds[id]),
+                  Arrays.stream(coveredIds[id]).map(covered -> regularSize + covered))
+              .toArray();
       reportShares[regularSize + id] = INTRADAY_SHARE * reportShares[id];
     }
     Arrays.setAll(depths[getBaseId()], fullDepths::get);
@@ -136,9 +143,11 @@ final class RollupLattice {
     return covered;
   }
 
-  boolean isDaily(int id) { return id < regularSize && size > regularSize; }
+  boolean isDaily(int id) {
+    return id < regularSize && size > regularSize;
+  }
 
-int getBaseId() {
+  int getBaseId() {
     return size - 1;
   }
 

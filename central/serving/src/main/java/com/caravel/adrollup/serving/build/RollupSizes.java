@@ -31,7 +31,8 @@ final class RollupSizes {
   /** By axis and depth minus 1, the code of each sampled entry. */
   private final int[][][] sample;
 
-  RollupSizes(RollupLattice lattice, RowLayout layout, RowSet entries, int[] dailySlots) throws IOException {
+  RollupSizes(RollupLattice lattice, RowLayout layout, RowSet entries, int[] dailySlots)
+      throws IOException {
     this.lattice = lattice;
     this.layout = layout;
     keyCounts = new double[lattice.size];
@@ -52,11 +53,14 @@ final class RollupSizes {
     for (int index = 0; index < probeCount; index++) {
       int probe = (int) ((2L * index + 1) * sampleSize / (2L * probeCount));
       double slotShare = (double) slotCounts[slots[probe]] / sampleSize;
-      double dailyShare = (double) dailyCounts[dailySlots[slots[probe]]] / sampleSize;double[] shares = estimateShares(probe);
+      double dailyShare = (double) dailyCounts[dailySlots[slots[probe]]] / sampleSize;
+      double[] shares = estimateShares(probe);
       for (int id = 0; id < lattice.size; id++) {
         double otherCount = shares[id] * entries.count();
         keyCounts[id] += entriesPerProbe * expectReciprocal(otherCount);
-        entryCounts[id] += entriesPerProbe * expectReciprocal(otherCount * (lattice.isDaily(id) ? dailyShare : slotShare));
+        entryCounts[id] +=
+            entriesPerProbe
+                * expectReciprocal(otherCount * (lattice.isDaily(id) ? dailyShare : slotShare));
       }
     }
   }
@@ -126,7 +130,9 @@ final class RollupSizes {
         }
       }
       shares[id] = Math.min(share, maxShare);
-if (lattice.isDaily(id)) { shares[lattice.regularSize + id] = shares[id]; }
+      if (lattice.isDaily(id)) {
+        shares[lattice.regularSize + id] = shares[id];
+      }
     }
     return shares;
   }

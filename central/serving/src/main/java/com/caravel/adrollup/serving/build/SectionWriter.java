@@ -1,11 +1,11 @@
 package com.caravel.adrollup.serving.build;
 
-import com.caravel.adrollup.store.rollup.CellGrid;
-import com.caravel.adrollup.store.Grain;
-import com.caravel.adrollup.serving.table.TableSpec;
-import com.caravel.adrollup.serving.table.TimeGrid;
 import com.caravel.adrollup.serving.table.BlockWriter;
 import com.caravel.adrollup.serving.table.Rollup;
+import com.caravel.adrollup.serving.table.TableSpec;
+import com.caravel.adrollup.serving.table.TimeGrid;
+import com.caravel.adrollup.store.Grain;
+import com.caravel.adrollup.store.rollup.CellGrid;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,7 +43,11 @@ final class SectionWriter {
   /** A large parent is summed in hash tables first if it has this many times the entries. */
   private static final int MIN_COMBINED_RATIO = 2;
 
-  private final TableSpec spec;private final RowLayout layout;
+  /** Choosing among the rollups of declared dimensions takes longer, so it needs more entries. */
+  private static final int DECLARED_ENTRY_FACTOR = 8;
+
+  private final TableSpec spec;
+  private final RowLayout layout;
   private final RollupLattice lattice;
   private final BuildLimits limits;
   private final BlockWriter writer;
@@ -61,18 +65,25 @@ final class SectionWriter {
   private final List<Rollup> rollups = new ArrayList<>();
 
   /** The rollups of one section besides its base. */
-  @SuppressWarnings("ArrayRecordComponent") private record Choice(
-      SectionTotals section, TimeGrid dailyGrid, int[] dailySlots, RollupSizes sizes,
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Choice(
+      SectionTotals section,
+      TimeGrid dailyGrid,
+      int[] dailySlots,
+      RollupSizes sizes,
       RollupSelection selection,
       Map<Integer, List<Integer>> childIds) {}
 
-  SectionWriter(TableSpec spec, RowLayout layout,
+  SectionWriter(
+      TableSpec spec,
+      RowLayout layout,
       RollupLattice lattice,
       BuildLimits limits,
       BlockWriter writer,
       ScratchSpace scratch,
       Executor helpers) {
-    this.spec = spec;this.layout = layout;
+    this.spec = spec;
+    this.layout = layout;
     this.lattice = lattice;
     this.limits = limits;
     this.writer = writer;
@@ -89,11 +100,24 @@ final class SectionWriter {
     rollups.clear();
     double budgetBytes = limits.bytesPerEvent() * section.eventCount;
     RowSet entries = writeRows(lattice.getBaseId(), rows, null, 0);
-    if (entries.count() >= limits.minRollupEntryCount() && budgetBytes > 0) {
+    if (entries.count()
+            >= (long) limits.minRollupEntryCount()
+                * (lattice.isDaily(0) ? DECLARED_ENTRY_FACTOR : 1)
+        && budgetBytes > 0) {
       writeRareTypes(entries);
-      TimeGrid dailyGrid = lattice.isDaily(0) ? new TimeGrid(CellGrid.findMidnightQuarter(limits.zones(), section.advertiser, Grain.DAY.getCellStart(spec.fromMs()))) : TimeGrid.QUARTER_HOURS;
+      TimeGrid dailyGrid =
+          lattice.isDaily(0)
+              ? new TimeGrid(
+                  CellGrid.findMidnightQuarter(
+                      limits.zones(), section.advertiser, Grain.DAY.getCellStart(spec.fromMs())))
+              : TimeGrid.QUARTER_HOURS;
       int[] dailySlots = new int[layout.typeCount * layout.cellCount];
-      Arrays.setAll(dailySlots, slot -> slot - slot % layout.cellCount + dailyGrid.findEntryCell(spec, slot % layout.cellCount));
+      Arrays.setAll(
+          dailySlots,
+          slot ->
+              slot
+                  - slot % layout.cellCount
+                  + dailyGrid.findEntryCell(spec, slot % layout.cellCount));
       RollupSizes sizes = new RollupSizes(lattice, layout, entries, dailySlots);
       RollupSelection selection =
           new RollupSelection(
@@ -102,7 +126,10 @@ final class SectionWriter {
       Map<Integer, List<Integer>> childIds =
           ids.stream().collect(Collectors.groupingBy(id -> findParent(id, ids, sizes)));
       writeChildren(
-          lattice.getBaseId(), entries, new Choice(section, dailyGrid, dailySlots, sizes, selection, childIds), 1);
+          lattice.getBaseId(),
+          entries,
+          new Choice(section, dailyGrid, dailySlots, sizes, selection, childIds),
+          1);
     }
     releaseRows(entries);
     return writer.writeRows(rollups.stream().map(Rollup::toRow).toList());
@@ -163,7 +190,8 @@ final class SectionWriter {
             heavyKeys.createPredicate(layout),
             heavyKeys.getEntryCount(),
             level + 1);
-        rollups.add(rollups.removeLast().withOmissions(0, heavyKeys.listMaxOmittedSums()).withGrid(grid));
+        rollups.add(
+            rollups.removeLast().withOmissions(0, heavyKeys.listMaxOmittedSums()).withGrid(grid));
       }
       writeChildren(childId, childEntries, choice, level + 1);
       releaseRows(childEntries);
@@ -240,7 +268,13 @@ final class SectionWriter {
   private RowSet writeChild(
       int id, int parentId, RowSet source, Choice choice, @Nullable HeavyKeys heavyKeys, int level)
       throws IOException {
-    KeyShortener shortener = new KeyShortener(layout, lattice.depths[parentId], lattice.depths[id], lattice.isDaily(id) ? choice.dailySlots() : new int[0]); long expectedCount = Math.min(source.count(), (long) choice.sizes().entryCounts[id]);
+    KeyShortener shortener =
+        new KeyShortener(
+            layout,
+            lattice.depths[parentId],
+            lattice.depths[id],
+            lattice.isDaily(id) ? choice.dailySlots() : new int[0]);
+    long expectedCount = Math.min(source.count(), (long) choice.sizes().entryCounts[id]);
     if (!isLarge(source)) {
       combiner.clearRows(getBuffer(level), expectedCount);
       for (int index = 0; index < source.countBatches(); index++) {

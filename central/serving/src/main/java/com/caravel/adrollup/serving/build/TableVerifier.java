@@ -1,6 +1,5 @@
 package com.caravel.adrollup.serving.build;
 
-import com.caravel.adrollup.serving.table.TimeGrid;
 import com.caravel.adrollup.serving.table.CorruptTableException;
 import com.caravel.adrollup.serving.table.LeafIndex;
 import com.caravel.adrollup.serving.table.Rollup;
@@ -8,6 +7,7 @@ import com.caravel.adrollup.serving.table.Section;
 import com.caravel.adrollup.serving.table.ServingTable;
 import com.caravel.adrollup.serving.table.TableFile;
 import com.caravel.adrollup.serving.table.TableMetadata;
+import com.caravel.adrollup.serving.table.TimeGrid;
 import com.caravel.adrollup.serving.table.TupleFormat;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -93,7 +93,12 @@ public final class TableVerifier {
       List<Rollup> targets = new ArrayList<>(List.of(rollup));
       targets.addAll(children.getOrDefault(rollup, List.of()));
       long[] fingerprints = new long[targets.size()];
-      totals.setDailyGrid(targets.stream().map(Rollup::grid).filter(grid -> !grid.equals(rollup.grid())).findFirst().orElse(TimeGrid.QUARTER_HOURS));
+      totals.setDailyGrid(
+          targets.stream()
+              .map(Rollup::grid)
+              .filter(grid -> !grid.equals(rollup.grid()))
+              .findFirst()
+              .orElse(TimeGrid.QUARTER_HOURS));
       visitLeaves(rollup, targets, keyHashes -> addKeys(targets, keyHashes, fingerprints));
       check(
           Objects.equals(expected.get(rollup), fingerprints[0]),
@@ -122,7 +127,9 @@ public final class TableVerifier {
       Rollup rollup = targets.get(target);
       boolean keepsGrid = rollup.grid().equals(targets.getFirst().grid());
       for (int key = 0; key < keyHashes[target].length; key++) {
-        fingerprints[target] += (keepsGrid ? sumTypes(rollup, key) : totals.dailyFingerprints[key]) * Fingerprints.mixBits(keyHashes[target][key]);
+        fingerprints[target] +=
+            (keepsGrid ? sumTypes(rollup, key) : totals.dailyFingerprints[key])
+                * Fingerprints.mixBits(keyHashes[target][key]);
       }
     }
   }
@@ -131,7 +138,8 @@ public final class TableVerifier {
    * Checks that each key of {@code rollup} is copied exactly, or is within the iceberg's bounds.
    */
   private void checkIceberg(Rollup iceberg, Rollup rollup) {
-    check(iceberg.grid().equals(rollup.grid()), "an iceberg has other cells than its rollup");Map<Long, Long> copies = new HashMap<>();
+    check(iceberg.grid().equals(rollup.grid()), "an iceberg has other cells than its rollup");
+    Map<Long, Long> copies = new HashMap<>();
     visitLeaves(
         iceberg,
         List.of(iceberg),

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.serving.lifecycle;
 
-import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
@@ -11,6 +10,7 @@ import com.caravel.adrollup.serving.placement.TablePlacement;
 import com.caravel.adrollup.serving.shard.SealProtocol;
 import com.caravel.adrollup.serving.shard.SealProtocol.Seal;
 import com.caravel.adrollup.serving.shard.SealProtocol.SealSummary;
+import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
@@ -61,7 +61,8 @@ public final class LayoutCatalog {
   private SealMonitor.@Nullable ClusterDays days;
 
   private Map<Long, ResealWait> waitsByDay = new HashMap<>();
-  private AdvertiserZones zones = AdvertiserZones.UTC;private long pollCount;
+  private AdvertiserZones zones = AdvertiserZones.UTC;
+  private long pollCount;
   private TablePlacement placement;
   private long monitorChangeCount = -1;
   private long topologyVersion = -1;
@@ -107,11 +108,15 @@ public final class LayoutCatalog {
         .thenCompose(_ -> openDays.loadLayouts());
   }
 
-  public void setZones(AdvertiserZones newZones) { zones = newZones; }
+  public void setZones(AdvertiserZones newZones) {
+    zones = newZones;
+  }
 
-AdvertiserZones getZones() { return zones; }
+  AdvertiserZones getZones() {
+    return zones;
+  }
 
-public TablePlacement getPlacement() {
+  public TablePlacement getPlacement() {
     return placement;
   }
 

@@ -305,7 +305,9 @@ final class SealReader {
             : key.slot().advertiser() == TableSlot.ALL_ADVERTISERS
                 ? BuildLimits.DEFAULT.bytesPerEvent()
                 : key.slot().isSummary() ? SUMMARY_BYTES_PER_EVENT : PARTITION_BYTES_PER_EVENT;
-    return BuildLimits.DEFAULT.withZones(catalog.getZones()).withMemory(
+    return BuildLimits.DEFAULT
+        .withZones(catalog.getZones())
+        .withMemory(
             MemoryBudget.TABLE_BUILDS.getBytes(),
             (int) Math.min(TupleList.MAX_BYTES, heapBytes / HEAP_BYTES_PER_DICTIONARY_BYTE))
         .withBytesPerEvent(bytesPerEvent / (key.saved().isSealed() ? 1 : OPEN_DAY_BUDGET_DIVISOR));

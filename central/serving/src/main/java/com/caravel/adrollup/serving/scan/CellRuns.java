@@ -1,6 +1,5 @@
 package com.caravel.adrollup.serving.scan;
 
-import com.caravel.adrollup.serving.table.TimeGrid;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeBucket;
 import com.caravel.adrollup.model.query.TimeBuckets;
@@ -8,6 +7,7 @@ import com.caravel.adrollup.model.query.TimeGrain;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.time.Zone;
 import com.caravel.adrollup.serving.table.TableSpec;
+import com.caravel.adrollup.serving.table.TimeGrid;
 import com.caravel.adrollup.store.Grain;
 import java.util.ArrayList;
 import java.util.List;

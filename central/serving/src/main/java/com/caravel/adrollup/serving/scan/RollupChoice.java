@@ -57,7 +57,9 @@ final class RollupChoice {
       for (int typeIndex : typeIndexes) {
         isBetter &= rollup.hasType(typeIndex);
       }
-      if (isBetter && runs.fitGrid(table.getSpec(), rollup.grid()) && (!rollup.isIceberg() || (allowsIcebergs && isUsable(rollup)))) {
+      if (isBetter
+          && runs.fitGrid(table.getSpec(), rollup.grid())
+          && (!rollup.isIceberg() || (allowsIcebergs && isUsable(rollup)))) {
         cheapest = index;
       }
     }

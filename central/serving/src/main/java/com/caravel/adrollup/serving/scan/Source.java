@@ -58,7 +58,8 @@ final class Source {
     this.runs = runs;
     this.typeIndexes = typeIndexes;
     List<Rollup> rollups = table.readRollups(section);
-    int index = choice.chooseRollup(rollups, typeIndexes, runs, allowsIcebergs); rollup = rollups.get(index);
+    int index = choice.chooseRollup(rollups, typeIndexes, runs, allowsIcebergs);
+    rollup = rollups.get(index);
     iceberg =
         index + 1 < rollups.size() && rollups.get(index + 1).isIceberg()
             ? rollups.get(index + 1)

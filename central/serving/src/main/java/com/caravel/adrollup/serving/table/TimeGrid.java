@@ -26,7 +26,9 @@ public record TimeGrid(int midnightQuarter) {
     if (!isDaily()) {
       return cell;
     }
-    long startMs = new CellGrid(Grain.DAY, midnightQuarter).getCellStart(spec.fromMs() + cell * TableSpec.CELL_MS);
+    long startMs =
+        new CellGrid(Grain.DAY, midnightQuarter)
+            .getCellStart(spec.fromMs() + cell * TableSpec.CELL_MS);
     return (int) Math.max(0, (startMs - spec.fromMs()) / TableSpec.CELL_MS);
   }
 

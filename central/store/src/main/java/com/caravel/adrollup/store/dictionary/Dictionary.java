@@ -337,6 +337,11 @@ public final class Dictionary implements StoreDictionary {
     return getColumn(dimension).prefetchValues(valueCodes, count);
   }
 
+  @Override
+  public long hashDeclaredValue(Dimension dimension, int tupleCode) {
+    return getGroup(dimension.getGroup()).getTupleHashes().applyAsLong(tupleCode);
+  }
+
   private Column getColumn(Dimension dimension) {
     return getGroup(dimension.getGroup()).getColumn(dimension.getIndexInGroup());
   }

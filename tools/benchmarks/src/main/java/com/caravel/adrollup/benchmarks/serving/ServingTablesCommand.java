@@ -1,10 +1,5 @@
 package com.caravel.adrollup.benchmarks.serving;
 
-import java.util.HashMap;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.ZoneId;
-import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.benchmarks.scale.InMemoryNetwork;
 import com.caravel.adrollup.benchmarks.scan.EngineBenchmark;
 import com.caravel.adrollup.benchmarks.scan.LocalGatherer;
@@ -189,7 +184,11 @@ public final class ServingTablesCommand implements Callable<Integer> {
             catalog,
             spec.dimensions(),
             spanDayCount,
-            limits.withBytesPerEvent(BuildLimits.computeDeclaredBytesPerEvent(spec)).withZones(StandaloneStore.createZones(catalog, IntStream.range(0, Catalog.ADVERTISER_COUNT).boxed().toList())))) {
+            limits
+                .withBytesPerEvent(BuildLimits.computeDeclaredBytesPerEvent(spec))
+                .withZones(
+                    StandaloneStore.createZones(
+                        catalog, IntStream.range(0, Catalog.ADVERTISER_COUNT).boxed().toList())))) {
       System.out.println("Tables with declared dimensions:");
       printSizes(tables, catalog);
       TableReports reports = new TableReports(loop, tables);
@@ -211,7 +210,7 @@ public final class ServingTablesCommand implements Callable<Integer> {
     return measurements;
   }
 
-    /** Returns the classes' queries interleaved, one in {@code divisor} of the requested number. */
+  /** Returns the classes' queries interleaved, one in {@code divisor} of the requested number. */
   private List<GeneratedQuery> listQueries(QueryGenerator generator, long first, int divisor) {
     Map<QueryClass, Integer> counts =
         Map.of(

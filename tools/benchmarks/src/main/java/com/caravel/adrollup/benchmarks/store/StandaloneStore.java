@@ -1,24 +1,23 @@
 package com.caravel.adrollup.benchmarks.store;
 
-import java.util.stream.Collectors;
-import java.util.Collection;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.ZoneId;
-import com.caravel.adrollup.workload.Catalog;
-import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.benchmarks.scale.InMemoryNetwork;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.access.ShardStores;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.system.ThreadEventLoop;
+import com.caravel.adrollup.workload.Catalog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +25,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -79,8 +79,14 @@ public record StandaloneStore(ThreadEventLoop loop, ShardStore store) {
 
   /** Returns the zones that catalog has for the advertisers of ranks, and UTC for any other. */
   public static AdvertiserZones createZones(Catalog catalog, Collection<Integer> ranks) {
-    Map<Long, ZoneId> zones = ranks.stream().collect(Collectors.toMap(catalog::getAdvertiserId, catalog::getTimeZone));
+    Map<Long, ZoneId> zones =
+        ranks.stream().collect(Collectors.toMap(catalog::getAdvertiserId, catalog::getTimeZone));
     return (advertiser, timeMs) ->
-        1000L * zones.getOrDefault(advertiser, ZoneOffset.UTC).getRules().getOffset(Instant.ofEpochMilli(timeMs)).getTotalSeconds();
+        1000L
+            * zones
+                .getOrDefault(advertiser, ZoneOffset.UTC)
+                .getRules()
+                .getOffset(Instant.ofEpochMilli(timeMs))
+                .getTotalSeconds();
   }
 }
