@@ -198,3 +198,39 @@ Machines' states are averages up to the 90% time. Sending is part of computing. 
 | many dashboards: 0 events/s, 1,500 reports/s | p50 / p99 960 / inf ms; 16.4% missed |  | 960 / inf / inf ms | 60% computing, 24% idle, 0% disk wait, 16% stolen | 2% computing, 96% idle, 0% disk wait, 2% stolen | Of the slowest 30 at healthy nodes: large dashboard 20, dashboard 10; coordinators central-45 6, central-20 3, central-44 2 |
 | full mix: 1,500,000 events/s, 500 reports/s | p50 / p99 132 / 1,184 ms; 0.21% missed |  | 132 / 288 / inf ms | 46% computing, 42% idle, 0% disk wait, 12% stolen | 19% computing, 74% idle, 2% disk wait, 6% stolen | Of the slowest 30 at healthy nodes: large ad hoc 28, ad hoc 2; coordinators central-35 2, central-33 2, central-17 2 |
 | high ingest: 5,000,000 events/s, 500 reports/s | p50 / p99 544 / inf ms; 2.3% missed |  | 544 / 1,760 / inf ms | 59% computing, 28% idle, 0% disk wait, 13% stolen | 43% computing, 45% idle, 3% disk wait, 9% stolen | Of the slowest 30 at healthy nodes: large ad hoc 30; coordinators central-8 2, central-44 2, central-32 2 |
+
+## Fifth run: the whole replay, and 64 shards
+
+Questions: does a replay of 3 billion events drain in ten minutes beside the peak, and does ingest scale to 64 shards? Neither fits one machine. Both ran commit 06edbeae, once, on
+processors without AVX-512.
+
+### The replay
+
+The plan is `tools/benchmarks/plans/replay.json`, seed 21529535. The largest site had 12 groups on 36 machines of 4 cores, and the 48 central machines had 8 cores. Another site
+received 1% of the batches too. The totals of 4,810,000,000 events were exact, and none of 91 checked answers was wrong.
+
+| Phase | Took | Limit | Half / 90% / last | Central machines | Why the last were last |
+|---|---|---|---|---|---|
+| 3 billion events until acknowledged, during the cut | 147 s, or 20M/s | 10 s at the sites' roofline, without drivers and tunnels | 137 / 145 / 147 s | Cut off | |
+| From the cut's end until visible | Over 660 s | 9 s at the replicas' roofline; about 200 s at 0.5 GB/s over nine connections a group (modelled) | 468 / 614 / never | 260 of 384 cores, of which folds 120 to 140 | Five replicas were slightly slower than their peers. The sites released the batches, and row repairs did not finish on three. |
+
+- The backlog drained at 9 to 12M events/s at 70 ms, and at 6 to 8M/s later, at 250 ms. Folds set that pace, not the link: they took 4 to 5.5 µs an event and replica, against 1.5 for live events.
+  Twelve groups replay different parts of the same hours, so nearly every event is looked up in the segments, and their number grew to 250 on a replica.
+- Two killed central nodes and a second cut of 20 s are included. Events that were saved during that cut waited up to 147 s. Other fresh events were visible within 3.7 s at p99.
+- Report p99 rose from 0.2 to 0.9 s to 3.0 to 3.6 s. Cutoffs stop with the replaying site's watermark, so the shards answered for all 3 billion rows. Afterwards 14% of 425 dashboards/s were refused.
+- One replica's watermark of a healthy site stopped during the replay, and never moved again.
+
+### 1, 16 and 64 shards
+
+Central machines had 2 cores, and links no delay. Each shard received 94,000 events/s, production's share of the peak.
+
+| | 1 shard, one site | 16 shards | 64 shards |
+|---|---|---|---|
+| Events/s offered; arrived | 94,000; all | 1.5M; all | 6.0M; about 4.5M |
+| Folds, µs per offered event over three replicas | 2.2 | 4.0 | 5.3 |
+| Event loops and network threads, the same | 2.7 | 4.3 | 6.0 |
+| Their cores per node when idle | 0.02 | 0.025 | 0.034 |
+| 18M events a shard at the highest rate: visible on half of the replicas | 54 s | 112 s | Never |
+
+64 shards failed with three quarters of their cores idle. A group had at most three mirrors. Each saturated its two cores at 25 MB/s, was judged slow, and lost the role to the next node, which fetched the same
+batches again. The largest sites' disks were full after 220 s. The answers of that deployment were not checked; those of 16 shards were right.
