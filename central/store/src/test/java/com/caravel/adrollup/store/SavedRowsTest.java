@@ -1,4 +1,7 @@
 package com.caravel.adrollup.store;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.io.IOException;
+import com.caravel.adrollup.store.error.CorruptStoreException;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,7 +51,7 @@ class SavedRowsTest {
             seed,
             StoreFixture.createSmallSettings(random)
                 .with("max_lateness", "7d")
-                .with("store_cutoff_period", seed % 4 < 2 ? "250ms" : "0s"));
+                .with("store_cutoff_period", seed % 4 < 2 ? 2 * STEP_MS + "ms" : "0s"));
     List<Event> events = new ArrayList<>();
     for (int step = 0; step < STEP_COUNT; step++) {
       List<Event> batch = createBatch(generator, step, seed % 3 == 0, random);
@@ -77,8 +80,9 @@ class SavedRowsTest {
     other.await(other.getStore().flush());
     try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot();
         StoreSnapshot otherSnapshot = other.getStore().pinSnapshot()) {
-      for (int index = 0; index < 8; index++) {
-        long fromMs = index % 4 == 0 ? SavedRange.START_MS : drawCutoffMs(STEP_COUNT, random);
+      // Whole periods are summed from what the flushes have seen, unless the store has restarted.
+checkDigests(snapshot.getSavedRows(), otherSnapshot.getSavedRows(), events, new SavedRange(SavedRange.START_MS, FIRST_SAVED_AT_MS + 4 * STEP_MS));
+for (int index = 0; index < 8; index++) { long fromMs = index % 4 == 0 ? SavedRange.START_MS : drawCutoffMs(STEP_COUNT, random);
         SavedRange range =
             new SavedRange(fromMs, Math.max(fromMs + 1, drawCutoffMs(STEP_COUNT, random)));
         checkBodies(snapshot.getSavedRows(), events, range, random);
@@ -88,7 +92,24 @@ class SavedRowsTest {
   }
 
   @Test
-  void onlyABodySavedBeforeTheCutoffChangesItsChecksum() {
+void theDigestsOfWholePeriodsNeedNoRead() throws IOException {
+StoreFixture fixture = new StoreFixture(1, Settings.DEFAULTS);
+long dayMs = Simulation.START_TIME_MS;
+fixture.foldEvents(0, List.of(Event.builder("a", dayMs, EventType.IMPRESSION, 7).build().withSavedAtMs(dayMs)));
+fixture.await(fixture.getStore().flush());
+String path = fixture.listPaths(".segment").getFirst();
+for (long offset = 0; offset < fixture.getMachine().getDisk().readAll(path).length; offset++) {
+fixture.getMachine().getDisk().flipBit(path, offset * Byte.SIZE);
+}
+
+try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+SavedRows rows = snapshot.getSavedRows();
+assertThat(rows.computeDigests(dayMs, new long[] {dayMs, dayMs + DAY_MS}).getFirst().digestsByAdvertiser()).containsOnlyKeys(7L);
+assertThatThrownBy(() -> rows.computeDigests(dayMs, new long[] {dayMs, dayMs + 1})).isInstanceOf(CorruptStoreException.class);
+}
+}
+
+@Test void onlyABodySavedBeforeTheCutoffChangesItsChecksum() {
     StoreFixture fixture = new StoreFixture(1, Settings.DEFAULTS);
     long dayMs = RandomEvents.FIRST_TIME_MS;
     long cutoffMs = dayMs + 1_000;
@@ -173,7 +194,7 @@ class SavedRowsTest {
 
   private static void checkDigests(
       SavedRows rows, SavedRows otherRows, List<Event> events, SavedRange range) {
-    long[] cutoffsMs = {range.fromMs(), range.toMs(), range.toMs() + STEP_MS};
+    long[] cutoffsMs = {range.fromMs(), range.toMs(), range.toMs() + 2 * STEP_MS};
     for (long dayMs = RandomEvents.FIRST_TIME_MS; dayMs < FIRST_SAVED_AT_MS; dayMs += DAY_MS) {
       long dayStartMs = dayMs;
       List<SavedRows.RangeDigests> digests = rows.computeDigests(dayStartMs, cutoffsMs);

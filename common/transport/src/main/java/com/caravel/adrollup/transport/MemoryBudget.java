@@ -42,7 +42,7 @@ public enum MemoryBudget {
   ASYNC_REPORTS(3),
   /** Dictionaries and pages of the serving tables that a node builds or verifies. */
   TABLE_BUILDS(3),
-  /** Rows that a replica reads for serving tables. */
+  /** Rows that a replica reads for serving tables, and the digests of its flushes. */
   TABLE_EXPORTS(1),
   /** Merged dictionaries of serving tables, and groups that a merge has yet to fetch from them. */
   TABLE_CACHES(4);

@@ -299,7 +299,7 @@ public final class LayoutCatalog {
         sealsByShard,
         settings.get(RetentionSettings.PURGED_ADVERTISERS),
         environment.topology().schema().listRollupDimensions(),
-        settings.get(ServingSettings.MIN_DAY_ROWS),
+        ServingSettings.getMinDayRows(environment.topology()),
         settings.get(ServingSettings.PARTITION_ROWS),
         Topology.REPLICATION_FACTOR * environment.topology().getActiveShards().size());
   }

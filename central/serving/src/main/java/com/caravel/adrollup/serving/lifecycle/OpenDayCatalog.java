@@ -115,7 +115,7 @@ final class OpenDayCatalog {
         .forEach(
             dayStartMs ->
                 planDay(
-                    new RangePlanner(grid, dayStartMs, replicasByShard, minRowCount),
+                    new RangePlanner(grid, dayStartMs, replicasByShard, minRowCount, ServingSettings.getMinDayRows(environment.topology())),
                     inputsFactory));
   }
 

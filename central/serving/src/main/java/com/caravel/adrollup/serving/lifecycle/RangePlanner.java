@@ -18,12 +18,13 @@ import java.util.TreeMap;
  *
  * @param replicasByShard the lists of the answering replicas
  * @param minRowCount the fewest bodies of a range
+ * @param minDayRowCount the same for a day's first range
  */
 record RangePlanner(
     CutoffGrid grid,
     long dayStartMs,
     SortedMap<Integer, List<OpenDays>> replicasByShard,
-    long minRowCount) {
+    long minRowCount, long minDayRowCount) {
   /**
    * A range has at least the inverse of this share of the earlier rows, so late events get few
    * tables.
@@ -82,7 +83,7 @@ record RangePlanner(
       // Rows after a closed day's last range would make reports divide its sealed segments.
       boolean isLast = endMs == grid.getFinalCutoffMs(dayStartMs) && !ranges.isEmpty();
       if (range.countRows()
-          >= (isLast ? 1 : Math.max(minRowCount, earlierRowCount / MIN_SHARE_DIVISOR))) {
+          >= (isLast ? 1 : Math.max(minRowCount, ranges.isEmpty() ? minDayRowCount : earlierRowCount / MIN_SHARE_DIVISOR))) {
         ranges.add(range);
         earlierRowCount += range.countRows();
       }

@@ -1,4 +1,5 @@
 package com.caravel.adrollup.serving.placement;
+import com.caravel.adrollup.model.topology.Topology;
 
 import com.caravel.adrollup.model.settings.Setting;
 import java.util.List;
@@ -18,14 +19,10 @@ public final class ServingSettings {
           250_000,
           "Fewest events in an average partition of a large advertiser's day.");
 
-  /** Below this, a table's round trip costs more than it saves; see journal/serving-cluster.md. */
-  public static final Setting<Long> MIN_DAY_ROWS =
-      Setting.ofLong(
-          "serving_min_day_rows",
-          1_000_000,
-          "Fewest events of all advertisers in a UTC day that has serving tables.");
+  /** Read it with {@link #getMinDayRows}. */
+public static final Setting<Long> MIN_DAY_ROWS = Setting.ofLong("serving_min_day_rows", 0, "Fewest events of all advertisers in a UTC day that has serving tables; 0 means 1 million, or 100 million with one shard.");
 
-  public static final Setting<Long> RANGE_ROWS =
+public static final Setting<Long> RANGE_ROWS =
       Setting.ofLong(
           "serving_range_rows",
           8_000_000,
@@ -34,7 +31,18 @@ public final class ServingSettings {
   public static final List<Setting<?>> ALL =
       List.of(ENABLED, PARTITION_ROWS, MIN_DAY_ROWS, RANGE_ROWS);
 
-  private ServingSettings() {}
+  private static final long DEFAULT_MIN_DAY_ROWS = 1_000_000;
+
+/** One shard's cubes have each group once too, so tables gain only where keys repeat often. */
+private static final long SINGLE_SHARD_MIN_DAY_ROWS = 100_000_000;
+
+private ServingSettings() {}
+
+/** Returns the fewest events of a day that has tables; see journal/serving-builds.md. */
+public static long getMinDayRows(Topology topology) {
+long configured = topology.settings().get(MIN_DAY_ROWS);
+return configured > 0 ? configured : topology.getActiveShards().size() > 1 ? DEFAULT_MIN_DAY_ROWS : SINGLE_SHARD_MIN_DAY_ROWS;
+}
 
   private static boolean parseBoolean(String text) {
     return switch (text) {

@@ -93,7 +93,7 @@ final class MultiAdvertiserLocator {
     if (route.exclusions().days.contains(dayStartMs)
         || route.context().state().wasUnconfirmed(dayStartMs)
         || sealDigest.rowCount() / MIN_ROW_FACTOR
-            < route.context().environment().settings().get(ServingSettings.MIN_DAY_ROWS)) {
+            < ServingSettings.getMinDayRows(route.context().environment().topology())) {
       return;
     }
     layout

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.shard;
 
+
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.serving.build.Fingerprints;
 import com.caravel.adrollup.serving.build.InputCodec;
@@ -47,7 +48,8 @@ public final class SealExporter {
     cache = new PageCache(environment);
     maxChunkRowCount =
         Math.clamp(
-            MemoryBudget.TABLE_EXPORTS.getBytes()
+            // The last quarter is for the store's digests of its flushes.
+ MemoryBudget.TABLE_EXPORTS.getBytes() / 4 * 3
                 / environment.loop().getParallelism(WorkerPool.TABLE_EXPORT)
                 / RowChunk.BYTES_PER_ROW,
             MIN_CHUNK_ROW_COUNT,

@@ -1,4 +1,8 @@
 package com.caravel.adrollup.store.lifecycle;
+import com.caravel.adrollup.store.StoreSettings;
+import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.store.read.PeriodCollector;
 
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.Grain;
@@ -214,8 +218,8 @@ final class Flusher {
     StoreDirectory directory = selectDirectory();
     EventLoop loop = state.getLoop();
     CutoffGroups cutoffs = new CompactionJobSelector(state).createGroups(memtable.getMaxTimeMs());
-    List<Partition> partitions = new ArrayList<>();
-    return loop.offload(WorkerPool.FOLD, () -> planTasks(directory, memtable, cutoffs, purgedCount))
+    PeriodCollector periods = createCollector(memtable);
+List<Partition> partitions = new ArrayList<>(); return loop.offload(WorkerPool.FOLD, () -> planTasks(directory, memtable, cutoffs, periods, purgedCount))
         .thenCompose(
             tasks ->
                 Futures.collectAll(
@@ -230,9 +234,16 @@ final class Flusher {
             written -> written ? commitFlush(memtable, partitions) : discardPartitions(partitions));
   }
 
-  /** Sorts memtable, and returns the tasks that write it. */
+  private PeriodCollector createCollector(MemtableView memtable) {
+NodeEnvironment environment = state.getDirectory().environment();
+// A day's last cutoff is reached well within a day of its closing.
+long minTimeMs = environment.clock().getWallTimeMs() - environment.settings().getMillis(CommonSettings.MAX_LATENESS) - Grain.DAY.getWidthMs();
+return new PeriodCollector(memtable.getDictionary(), environment.settings().getMillis(StoreSettings.CUTOFF_PERIOD), Grain.DAY.getCellStart(minTimeMs));
+}
+
+/** Sorts memtable, and returns the tasks that write it. */
   private List<Task> planTasks(
-      StoreDirectory directory, MemtableView memtable, CutoffGroups cutoffs, int purgedCount) {
+      StoreDirectory directory, MemtableView memtable, CutoffGroups cutoffs, PeriodCollector periods, int purgedCount) {
     Dictionary dictionary = memtable.getDictionary();
     if (dictionary != state.getView().active().getDictionary()) {
       convertDictionary(dictionary);
@@ -244,9 +255,9 @@ final class Flusher {
     for (SavedRange saved : ranges) {
       List<RowRun> savedRuns = ranges.size() == 1 ? runs : MemtableView.selectRuns(runs, saved);
       if (!savedRuns.isEmpty()) {
-        tasks.addAll(planRange(directory, memtable, saved, savedRuns, purgedCount));
-      }
-    }
+        tasks.addAll(planRange(directory, memtable, saved, savedRuns, periods, purgedCount)); } }
+periods.addSuperseded(runs);
+state.getPeriodDigests().addFlush(periods);
     return tasks;
   }
 
@@ -258,8 +269,7 @@ final class Flusher {
       StoreDirectory directory,
       MemtableView memtable,
       SavedRange saved,
-      List<RowRun> runs,
-      int purgedCount) {
+      List<RowRun> runs, PeriodCollector periods, int purgedCount) {
     Dictionary dictionary = memtable.getDictionary();
     long rowCount = RowRun.countRows(runs);
     double minTaskRows =
@@ -273,7 +283,8 @@ final class Flusher {
     taskEndsMs.add(Long.MAX_VALUE);
     boundariesMs.addAll(taskEndsMs);
     DigestAccumulator digests = new DigestAccumulator(boundariesMs);
-    memtable.addDigests(digests, saved);
+    digests.setListener(periods::addWinner);
+memtable.addDigests(digests, saved);
     List<Long> dayGroupEndsMs = divideDays(digests.getDigests());
     taskEndsMs.addAll(dayGroupEndsMs);
     WorkerPool pool = dayGroupEndsMs.isEmpty() ? WorkerPool.FOLD : WorkerPool.DISK;

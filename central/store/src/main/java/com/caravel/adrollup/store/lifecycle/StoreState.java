@@ -1,4 +1,5 @@
 package com.caravel.adrollup.store.lifecycle;
+import com.caravel.adrollup.store.read.PeriodDigests;
 
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.AdvertiserZones;
@@ -44,7 +45,8 @@ final class StoreState {
 
   private final NodeEnvironment environment;
   private final RememberedPlans cubePlans = new RememberedPlans();
-  private final long memtableBytes;
+  private final PeriodDigests periodDigests = new PeriodDigests();
+private final long memtableBytes;
   private final TrackedLoop loop;
   private final StoreDirectory directory;
   private final Quarantine quarantine;
@@ -131,7 +133,11 @@ final class StoreState {
   }
 
   /** Returns the limits of the current topology. For the event loop only. */
-  StoreLimits getLimits() {
+  PeriodDigests getPeriodDigests() {
+return periodDigests;
+}
+
+StoreLimits getLimits() {
     if (!settings.equals(environment.settings())) {
       settings = environment.settings();
       limits = StoreLimits.fromSettings(settings, memtableBytes);

@@ -53,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 public final class PinnedSnapshot implements StoreSnapshot {
   private final StoreView view;
   private final ScanTranslator translator;
+private final PeriodDigests periodDigests;
   private final Memory memory;
   private final AtomicBoolean closed = new AtomicBoolean();
   private final ToLongBiFunction<String, Long> watermarkLimiter;
@@ -92,18 +93,19 @@ public final class PinnedSnapshot implements StoreSnapshot {
         public void release() {}
       };
 
-  public PinnedSnapshot(StoreView view, ScanTranslator translator, Memory memory) {
-    this(view, translator, memory, (_, timeMs) -> timeMs);
+  public PinnedSnapshot(StoreView view, ScanTranslator translator, PeriodDigests periodDigests, Memory memory) {
+    this(view, translator, periodDigests, memory, (_, timeMs) -> timeMs);
   }
 
   private PinnedSnapshot(
       StoreView view,
-      ScanTranslator translator,
+      ScanTranslator translator, PeriodDigests periodDigests,
       Memory memory,
       ToLongBiFunction<String, Long> watermarkLimiter) {
     this.memory = memory;
     this.view = view;
     this.translator = translator;
+this.periodDigests = periodDigests;
     this.watermarkLimiter = watermarkLimiter;
     Map<String, Long> limitedMs = new TreeMap<>(view.progress().watermarksMs());
     limitedMs.replaceAll(watermarkLimiter::applyAsLong);
@@ -112,7 +114,7 @@ public final class PinnedSnapshot implements StoreSnapshot {
 
   /** Returns a snapshot that takes over this one, and whose watermarks are results of limiter. */
   public PinnedSnapshot limitWatermarks(ToLongBiFunction<String, Long> limiter) {
-    return new PinnedSnapshot(view, translator, memory, limiter);
+    return new PinnedSnapshot(view, translator, periodDigests, memory, limiter);
   }
 
   public Memory getMemory() {
@@ -162,7 +164,7 @@ public final class PinnedSnapshot implements StoreSnapshot {
 
   @Override
   public SavedRows getSavedRows() {
-    return new ViewSavedRows(view, translator);
+    return new ViewSavedRows(view, translator, periodDigests);
   }
 
   @Override
@@ -172,8 +174,7 @@ public final class PinnedSnapshot implements StoreSnapshot {
     return new PinnedSnapshot(
         view.withoutMemtables()
             .withProgress(durable.union(new Progress(Coverage.EMPTY, Map.of(), getRetention()))),
-        new ScanTranslator(null, (_, _) -> {}),
-        NO_MEMTABLES,
+        new ScanTranslator(null, (_, _) -> {}), periodDigests, NO_MEMTABLES,
         watermarkLimiter);
   }
 

@@ -31,7 +31,13 @@ public final class DigestAccumulator {
     }
   }
 
-  private final NavigableSet<Long> boundariesMs;
+  /** Receives the arguments of {@link #addRow}. */
+public interface RowListener {
+void acceptRow(long timeMs, long bodyHash, long savedAtMs, int sectionId);
+}
+
+private final NavigableSet<Long> boundariesMs;
+private @Nullable RowListener listener;
   private final NavigableMap<Long, RangeSums> sumsByEnd = new TreeMap<>();
 
   /** A cache of sumsByEnd, mapped by hour. */
@@ -46,10 +52,14 @@ public final class DigestAccumulator {
     this.boundariesMs = boundariesMs;
   }
 
-  /** Adds one row of a section, or subtracts it if it is a retraction. */
+  public void setListener(RowListener newListener) {
+listener = newListener;
+}
+
+/** Adds one row of a section, or subtracts it if it is a retraction. */
   public void addRow(long timeMs, long bodyHash, long savedAtMs, int sectionId) {
-    int weight = Sections.getRowWeight(sectionId);
-    boolean isSuperseded = Sections.isSuperseded(sectionId);
+    if (listener != null) { listener.acceptRow(timeMs, bodyHash, savedAtMs, sectionId); }
+int weight = Sections.getRowWeight(sectionId); boolean isSuperseded = Sections.isSuperseded(sectionId);
     addSums(
         timeMs,
         isSuperseded ? 0 : weight,
