@@ -168,29 +168,38 @@ class OpenDayLifecycleTest {
   }
 
   @Test
-void aRestartedReplicaDividesALargeSegmentInTheBackground() {
-cluster.changeSettings(settings -> settings.with("store_segment_rows", "64000").with("serving_range_rows", "30000"), Retention.KEEP_ALL);
-List<Event> events = new ArrayList<>(createEvents(36_000));
-// These are too few for segments of their own.
-createEvents(160).forEach(event -> events.add(event.withSavedAtMs(event.savedAtMs() + PERIOD_MS)));
-cluster.foldEvents(events);
-settleTables();
-settleTables();
-for (String nodeName : cluster.listRunningNodes()) {
-cluster.killNode(nodeName);
-cluster.startNode(nodeName);
-}
-cluster.waitForTables();
+  void aRestartedReplicaDividesALargeSegmentInTheBackground() {
+    cluster.changeSettings(
+        settings ->
+            settings.with("store_segment_rows", "64000").with("serving_range_rows", "30000"),
+        Retention.KEEP_ALL);
+    List<Event> events = new ArrayList<>(createEvents(36_000));
+    // These are too few for segments of their own.
+    createEvents(160)
+        .forEach(event -> events.add(event.withSavedAtMs(event.savedAtMs() + PERIOD_MS)));
+    cluster.foldEvents(events);
+    settleTables();
+    settleTables();
+    assertThat(listCutoffs()).hasSize(1);
+    assertThat(ServingCluster.countServingRows(checkReport(SMALL))).isPositive();
+    for (String nodeName : cluster.listRunningNodes()) {
+      cluster.killNode(nodeName);
+      cluster.startNode(nodeName);
+    }
+    settleTables();
 
-assertThat(ServingCluster.countServingRows(checkReport(SMALL))).isZero();
-for (int round = 0; round < 6; round++) {
-cluster.simulation.runFor(ServingCluster.ROUND_MS);
-cluster.listRunningNodes().forEach(name -> cluster.executeRequest(name, createRequest(SMALL)));
-}
-assertThat(ServingCluster.countServingRows(checkReport(SMALL))).isPositive();
-}
+    assertThat(ServingCluster.countServingRows(checkReport(SMALL))).isZero();
+    for (int round = 0; round < 6; round++) {
+      cluster.simulation.runFor(ServingCluster.ROUND_MS);
+      cluster
+          .listRunningNodes()
+          .forEach(name -> cluster.executeRequest(name, createRequest(SMALL)));
+    }
+    assertThat(ServingCluster.countServingRows(checkReport(SMALL))).isPositive();
+  }
 
-@Test void cutoffsStayBehindTheWatermark() {
+  @Test
+  void cutoffsStayBehindTheWatermark() {
     long watermarkMs = cluster.simulation.getTimeMs();
     cluster.foldEvents(createEvents(PERIOD_EVENT_COUNT), _ -> true, watermarkMs);
     cluster.simulation.runFor(5 * PERIOD_MS);
@@ -212,18 +221,20 @@ assertThat(ServingCluster.countServingRows(checkReport(SMALL))).isPositive();
   }
 
   @Test
-void aSmallOpenDayStaysOnTheShards() {
-cluster.changeSettings(settings -> settings.with("serving_min_day_rows", "500"), Retention.KEEP_ALL);
-runPeriods(1);
-settleTables();
-assertThat(listCutoffs()).isEmpty();
+  void aSmallOpenDayStaysOnTheShards() {
+    cluster.changeSettings(
+        settings -> settings.with("serving_min_day_rows", "500"), Retention.KEEP_ALL);
+    runPeriods(1);
+    settleTables();
+    assertThat(listCutoffs()).isEmpty();
 
-runPeriods(2);
-settleTables();
-assertThat(listCutoffs()).hasSize(2);
-}
+    runPeriods(2);
+    settleTables();
+    assertThat(listCutoffs()).hasSize(2);
+  }
 
-@Test void aRestartOfAllNodesRebuildsNothing() {
+  @Test
+  void aRestartOfAllNodesRebuildsNothing() {
     runPeriods(2);
     settleTables();
     Map<String, List<String>> expected = cluster.listHoldersByFile();

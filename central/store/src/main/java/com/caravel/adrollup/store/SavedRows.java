@@ -44,8 +44,10 @@ public interface SavedRows {
   boolean hasUnflushedBodies(@Nullable Long advertiser, long dayStartMs, long cutoffMs);
 
   /**
-   * Returns the digests of each range between two of the ascending {@code cutoffsMs}. It reads all rows of those ranges, unless this process has flushed them all, and no call has started at a later cutoff.
-*/
+   * Returns the digests of each range between two of the ascending {@code cutoffsMs}. It reads all
+   * rows of those ranges, unless this process has flushed them all, and no call has started at a
+   * later cutoff.
+   */
   List<RangeDigests> computeDigests(long dayStartMs, long[] cutoffsMs);
 
   /**

@@ -86,6 +86,25 @@ class CutoffCompactionTest {
     }
   }
 
+  @Test
+  void aFlushWritesNoEmptySegmentForARowThatAnEarlierCopyReplaces() {
+    StoreFixture fixture =
+        new StoreFixture(1, Settings.DEFAULTS.with(StoreSettings.SEGMENT_ROWS.key(), "100"));
+    long startMs = fixture.getSimulation().getTimeMs();
+    Event voided =
+        Event.builder("a", startMs, EventType.IMPRESSION, 7).setRevision(1).setVoid(true).build();
+
+    fixture.foldEvents(0, List.of(voided.withSavedAtMs(startMs + PERIOD_MS)));
+    fixture.foldEvents(1, List.of(voided.withSavedAtMs(startMs)));
+    fixture.await(fixture.getStore().flush());
+
+    assertThat(fixture.listPaths(".segment")).hasSize(1);
+    try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+      assertThat(snapshot.getSealedRows().listDays())
+          .containsExactly(Grain.DAY.getCellStart(startMs));
+    }
+  }
+
   private static long countDividedRows(StoreFixture fixture, long cutoffMs) {
     try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
       return snapshot.getSavedRows().countDividedRows(Grain.DAY.getCellStart(cutoffMs), cutoffMs);

@@ -1,15 +1,15 @@
 package com.caravel.adrollup.store;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.io.IOException;
-import com.caravel.adrollup.store.error.CorruptStoreException;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.model.event.ConflictOrder;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.error.CorruptStoreException;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -81,8 +81,13 @@ class SavedRowsTest {
     try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot();
         StoreSnapshot otherSnapshot = other.getStore().pinSnapshot()) {
       // Whole periods are summed from what the flushes have seen, unless the store has restarted.
-checkDigests(snapshot.getSavedRows(), otherSnapshot.getSavedRows(), events, new SavedRange(SavedRange.START_MS, FIRST_SAVED_AT_MS + 4 * STEP_MS));
-for (int index = 0; index < 8; index++) { long fromMs = index % 4 == 0 ? SavedRange.START_MS : drawCutoffMs(STEP_COUNT, random);
+      checkDigests(
+          snapshot.getSavedRows(),
+          otherSnapshot.getSavedRows(),
+          events,
+          new SavedRange(SavedRange.START_MS, FIRST_SAVED_AT_MS + 4 * STEP_MS));
+      for (int index = 0; index < 8; index++) {
+        long fromMs = index % 4 == 0 ? SavedRange.START_MS : drawCutoffMs(STEP_COUNT, random);
         SavedRange range =
             new SavedRange(fromMs, Math.max(fromMs + 1, drawCutoffMs(STEP_COUNT, random)));
         checkBodies(snapshot.getSavedRows(), events, range, random);
@@ -92,24 +97,32 @@ for (int index = 0; index < 8; index++) { long fromMs = index % 4 == 0 ? SavedRa
   }
 
   @Test
-void theDigestsOfWholePeriodsNeedNoRead() throws IOException {
-StoreFixture fixture = new StoreFixture(1, Settings.DEFAULTS);
-long dayMs = Simulation.START_TIME_MS;
-fixture.foldEvents(0, List.of(Event.builder("a", dayMs, EventType.IMPRESSION, 7).build().withSavedAtMs(dayMs)));
-fixture.await(fixture.getStore().flush());
-String path = fixture.listPaths(".segment").getFirst();
-for (long offset = 0; offset < fixture.getMachine().getDisk().readAll(path).length; offset++) {
-fixture.getMachine().getDisk().flipBit(path, offset * Byte.SIZE);
-}
+  void theDigestsOfWholePeriodsNeedNoRead() throws IOException {
+    StoreFixture fixture = new StoreFixture(1, Settings.DEFAULTS);
+    long dayMs = Simulation.START_TIME_MS;
+    fixture.foldEvents(
+        0,
+        List.of(Event.builder("a", dayMs, EventType.IMPRESSION, 7).build().withSavedAtMs(dayMs)));
+    fixture.await(fixture.getStore().flush());
+    String path = fixture.listPaths(".segment").getFirst();
+    for (long offset = 0; offset < fixture.getMachine().getDisk().readAll(path).length; offset++) {
+      fixture.getMachine().getDisk().flipBit(path, offset * Byte.SIZE);
+    }
 
-try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
-SavedRows rows = snapshot.getSavedRows();
-assertThat(rows.computeDigests(dayMs, new long[] {dayMs, dayMs + DAY_MS}).getFirst().digestsByAdvertiser()).containsOnlyKeys(7L);
-assertThatThrownBy(() -> rows.computeDigests(dayMs, new long[] {dayMs, dayMs + 1})).isInstanceOf(CorruptStoreException.class);
-}
-}
+    try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+      SavedRows rows = snapshot.getSavedRows();
+      assertThat(
+              rows.computeDigests(dayMs, new long[] {dayMs, dayMs + DAY_MS})
+                  .getFirst()
+                  .digestsByAdvertiser())
+          .containsOnlyKeys(7L);
+      assertThatThrownBy(() -> rows.computeDigests(dayMs, new long[] {dayMs, dayMs + 1}))
+          .isInstanceOf(CorruptStoreException.class);
+    }
+  }
 
-@Test void onlyABodySavedBeforeTheCutoffChangesItsChecksum() {
+  @Test
+  void onlyABodySavedBeforeTheCutoffChangesItsChecksum() {
     StoreFixture fixture = new StoreFixture(1, Settings.DEFAULTS);
     long dayMs = RandomEvents.FIRST_TIME_MS;
     long cutoffMs = dayMs + 1_000;

@@ -115,7 +115,12 @@ final class OpenDayCatalog {
         .forEach(
             dayStartMs ->
                 planDay(
-                    new RangePlanner(grid, dayStartMs, replicasByShard, minRowCount, ServingSettings.getMinDayRows(environment.topology())),
+                    new RangePlanner(
+                        grid,
+                        dayStartMs,
+                        replicasByShard,
+                        minRowCount,
+                        ServingSettings.getMinDayRows(environment.topology())),
                     inputsFactory));
   }
 

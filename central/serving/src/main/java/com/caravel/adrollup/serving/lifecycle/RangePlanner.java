@@ -24,7 +24,8 @@ record RangePlanner(
     CutoffGrid grid,
     long dayStartMs,
     SortedMap<Integer, List<OpenDays>> replicasByShard,
-    long minRowCount, long minDayRowCount) {
+    long minRowCount,
+    long minDayRowCount) {
   /**
    * A range has at least the inverse of this share of the earlier rows, so late events get few
    * tables.
@@ -83,7 +84,11 @@ record RangePlanner(
       // Rows after a closed day's last range would make reports divide its sealed segments.
       boolean isLast = endMs == grid.getFinalCutoffMs(dayStartMs) && !ranges.isEmpty();
       if (range.countRows()
-          >= (isLast ? 1 : Math.max(minRowCount, ranges.isEmpty() ? minDayRowCount : earlierRowCount / MIN_SHARE_DIVISOR))) {
+          >= (isLast
+              ? 1
+              : Math.max(
+                  minRowCount,
+                  ranges.isEmpty() ? minDayRowCount : earlierRowCount / MIN_SHARE_DIVISOR))) {
         ranges.add(range);
         earlierRowCount += range.countRows();
       }

@@ -42,17 +42,21 @@ record OpenDay(long dayStartMs, long latestCutoffMs, List<Range> ranges) {
     }
   }
 
-  /** The shards' cubes of a day take about as long as the inverse of this share of its rows read raw. */
-private static final int RAW_SHARE_DIVISOR = 256;
+  /**
+   * The shards' cubes of a day take about as long as the inverse of this share of its rows read
+   * raw.
+   */
+  private static final int RAW_SHARE_DIVISOR = 256;
 
-static OpenDay createEmpty(long dayStartMs) {
+  static OpenDay createEmpty(long dayStartMs) {
     return new OpenDay(dayStartMs, SavedRange.START_MS, List.of());
   }
 
   /**
    * Returns the digest of the bodies of {@code advertiser} that were saved before {@code cutoffMs},
-   * unless {@code rows} have others than this day knows, or the cutoff would make a report read
-   * so many of its rows raw, although they have cubes, that the shards would be faster. It may always read {@code maxDividedRows}.
+   * unless {@code rows} have others than this day knows, or the cutoff would make a report read so
+   * many of its rows raw, although they have cubes, that the shards would be faster. It may always
+   * read {@code maxDividedRows}.
    */
   Optional<RowDigest> findDigest(
       SavedRows rows, long advertiser, long cutoffMs, long maxDividedRows) {
@@ -64,7 +68,7 @@ static OpenDay createEmpty(long dayStartMs) {
     double share =
         (double) advertiserRowCount
             / Math.max(1, earlier.stream().mapToLong(range -> range.total.rowCount()).sum());
-    return  share * (double) rows.countDividedRows(dayStartMs, cutoffMs)
+    return share * (double) rows.countDividedRows(dayStartMs, cutoffMs)
                 <= (double) Math.max(maxDividedRows, advertiserRowCount / RAW_SHARE_DIVISOR)
             && rows.computeChecksum(dayStartMs, cutoffMs) == getEndChecksum(earlier)
             && !rows.hasUnflushedBodies(advertiser, dayStartMs, cutoffMs)

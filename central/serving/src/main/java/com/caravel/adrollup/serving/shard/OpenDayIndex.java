@@ -1,5 +1,4 @@
 package com.caravel.adrollup.serving.shard;
-import java.util.concurrent.ConcurrentHashMap;
 
 import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.serving.shard.SealProtocol.Seal;
@@ -21,6 +20,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,18 +43,19 @@ final class OpenDayIndex {
 
   private static final int MIN_DIVIDED_ROWS = 1_000;
 
-/** Reports wait for the division of segments of up to this many times those rows. */
-private static final int AWAITED_DIVISION_FACTOR = 16;
+  /** Reports wait for the division of segments of up to this many times those rows. */
+  private static final int AWAITED_DIVISION_FACTOR = 16;
 
-/** An update divides up to this many times those rows for the reports that it has refused. */
-private static final int REQUESTED_DIVISION_FACTOR = 256;
+  /** An update divides up to this many times those rows for the reports that it has refused. */
+  private static final int REQUESTED_DIVISION_FACTOR = 256;
 
-/** The latest cutoff of a day that reports could use, and the latest that was not divided. */
-private record Demand(long dividedMs, long undividedMs) {
-Demand addDemand(Demand other) {
-return new Demand(Math.max(dividedMs, other.dividedMs), Math.max(undividedMs, other.undividedMs));
-}
-}
+  /** The latest cutoff of a day that reports could use, and the latest that was not divided. */
+  private record Demand(long dividedMs, long undividedMs) {
+    Demand addDemand(Demand other) {
+      return new Demand(
+          Math.max(dividedMs, other.dividedMs), Math.max(undividedMs, other.undividedMs));
+    }
+  }
 
   /** The result of one update. */
   private record State(CutoffGrid grid, long settledMs, SortedMap<Long, OpenDay> daysByStart) {
@@ -66,7 +67,7 @@ return new Demand(Math.max(dividedMs, other.dividedMs), Math.max(undividedMs, ot
   private final Supplier<StoreSnapshot> snapshotSupplier;
   private final OpenDayFiles files;
   private final Map<Long, Demand> demandsByDay = new ConcurrentHashMap<>();
-private volatile State state = State.EMPTY;
+  private volatile State state = State.EMPTY;
   private boolean isUpdating;
   private boolean areFilesCurrent;
 
@@ -128,35 +129,52 @@ private volatile State state = State.EMPTY;
     return current.grid.isKept(cutoffMs, Math.max(cutoffMs, day.latestCutoffMs()))
             && hasLocalRows(snapshot, dayStartMs)
             && !snapshot.getRetention().isPurged(advertiser)
-&& isDivided(snapshot.getSavedRows(), dayStartMs, cutoffMs)
-? day.findDigest(snapshot.getSavedRows(), advertiser, cutoffMs, getMaxDividedRows())
-: Optional.empty();
-}
+            && isDivided(snapshot.getSavedRows(), dayStartMs, cutoffMs)
+        ? day.findDigest(snapshot.getSavedRows(), advertiser, cutoffMs, getMaxDividedRows())
+        : Optional.empty();
+  }
 
-/** Returns whether a report would wait only briefly for a cutoff, and notes it for the next update. */
-private boolean isDivided(SavedRows rows, long dayStartMs, long cutoffMs) {
-boolean isDivided = rows.countUndividedRows(dayStartMs, cutoffMs) <= AWAITED_DIVISION_FACTOR * getMaxDividedRows();
-demandsByDay.merge(dayStartMs, isDivided ? new Demand(cutoffMs, SavedRange.START_MS) : new Demand(SavedRange.START_MS, cutoffMs), Demand::addDemand);
-return isDivided;
-}
+  /**
+   * Returns whether a report would wait only briefly for a cutoff, and notes it for the next
+   * update.
+   */
+  private boolean isDivided(SavedRows rows, long dayStartMs, long cutoffMs) {
+    boolean isDivided =
+        rows.countUndividedRows(dayStartMs, cutoffMs)
+            <= AWAITED_DIVISION_FACTOR * getMaxDividedRows();
+    demandsByDay.merge(
+        dayStartMs,
+        isDivided
+            ? new Demand(cutoffMs, SavedRange.START_MS)
+            : new Demand(SavedRange.START_MS, cutoffMs),
+        Demand::addDemand);
+    return isDivided;
+  }
 
-/** Divides a day's segments at the cutoff that reports have missed, unless they had a later one. */
-private void divideSegments(SavedRows rows, long dayStartMs) {
-Demand demand = demandsByDay.remove(dayStartMs);
-try {
-if (demand != null && demand.undividedMs > demand.dividedMs && rows.countUndividedRows(dayStartMs, demand.undividedMs) <= REQUESTED_DIVISION_FACTOR * getMaxDividedRows()) {
-var _ = rows.computeChecksum(dayStartMs, demand.undividedMs);
-}
-} catch (CorruptStoreException e) {
-LOGGER.debug("Dividing dayStartMs={} failed: {}", dayStartMs, e.toString());
-}
-}
+  /**
+   * Divides a day's segments at the cutoff that reports have missed, unless they had a later one.
+   */
+  private void divideSegments(SavedRows rows, long dayStartMs) {
+    Demand demand = demandsByDay.remove(dayStartMs);
+    try {
+      if (demand != null
+          && demand.undividedMs > demand.dividedMs
+          && rows.countUndividedRows(dayStartMs, demand.undividedMs)
+              <= REQUESTED_DIVISION_FACTOR * getMaxDividedRows()) {
+        var _ = rows.computeChecksum(dayStartMs, demand.undividedMs);
+      }
+    } catch (CorruptStoreException e) {
+      LOGGER.debug("Dividing dayStartMs={} failed: {}", dayStartMs, e.toString());
+    }
+  }
 
-private long getMaxDividedRows() {
-return Math.max(MIN_DIVIDED_ROWS, environment.settings().get(StoreSettings.SEGMENT_ROWS) / DIVIDED_ROWS_DIVISOR);
-}
+  private long getMaxDividedRows() {
+    return Math.max(
+        MIN_DIVIDED_ROWS,
+        environment.settings().get(StoreSettings.SEGMENT_ROWS) / DIVIDED_ROWS_DIVISOR);
+  }
 
-/** Returns the ranges that make up {@code seal}, unless this replica has other rows. */
+  /** Returns the ranges that make up {@code seal}, unless this replica has other rows. */
   Optional<List<OpenDay.Range>> findRanges(Seal seal) {
     return getDay(state.daysByStart, seal.dayStartMs()).findRanges(seal);
   }
@@ -188,8 +206,8 @@ return Math.max(MIN_DIVIDED_ROWS, environment.settings().get(StoreSettings.SEGME
                               updateDay(flushed, grid, getDay(known, day), cutoffMs)
                                   .ifPresent(updated -> days.put(day, updated)));
                       days.keySet().forEach(day -> divideSegments(flushed.getSavedRows(), day));
-demandsByDay.keySet().retainAll(days.keySet());
-return new State(grid, settledMs, days);
+                      demandsByDay.keySet().retainAll(days.keySet());
+                      return new State(grid, settledMs, days);
                     }))
         .whenComplete((_, _) -> flushed.close());
   }

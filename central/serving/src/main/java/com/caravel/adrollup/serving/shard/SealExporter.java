@@ -1,6 +1,5 @@
 package com.caravel.adrollup.serving.shard;
 
-
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.serving.build.Fingerprints;
 import com.caravel.adrollup.serving.build.InputCodec;
@@ -49,7 +48,9 @@ public final class SealExporter {
     maxChunkRowCount =
         Math.clamp(
             // The last quarter is for the store's digests of its flushes.
- MemoryBudget.TABLE_EXPORTS.getBytes() / 4 * 3
+            MemoryBudget.TABLE_EXPORTS.getBytes()
+                / 4
+                * 3
                 / environment.loop().getParallelism(WorkerPool.TABLE_EXPORT)
                 / RowChunk.BYTES_PER_ROW,
             MIN_CHUNK_ROW_COUNT,

@@ -1,14 +1,12 @@
 package com.caravel.adrollup.store.lifecycle;
-import com.caravel.adrollup.store.StoreSettings;
-import com.caravel.adrollup.model.settings.CommonSettings;
-import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.store.read.PeriodCollector;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.SavedRange;
+import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.store.compaction.CutoffGroups;
 import com.caravel.adrollup.store.compaction.PartitionWriter;
 import com.caravel.adrollup.store.dictionary.Dictionary;
@@ -17,6 +15,7 @@ import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.memtable.MemtableView;
+import com.caravel.adrollup.store.read.PeriodCollector;
 import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.segment.SegmentBoundaries;
@@ -26,6 +25,7 @@ import com.caravel.adrollup.store.version.Recovery;
 import com.caravel.adrollup.store.version.StoreView;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -219,7 +219,9 @@ final class Flusher {
     EventLoop loop = state.getLoop();
     CutoffGroups cutoffs = new CompactionJobSelector(state).createGroups(memtable.getMaxTimeMs());
     PeriodCollector periods = createCollector(memtable);
-List<Partition> partitions = new ArrayList<>(); return loop.offload(WorkerPool.FOLD, () -> planTasks(directory, memtable, cutoffs, periods, purgedCount))
+    List<Partition> partitions = new ArrayList<>();
+    return loop.offload(
+            WorkerPool.FOLD, () -> planTasks(directory, memtable, cutoffs, periods, purgedCount))
         .thenCompose(
             tasks ->
                 Futures.collectAll(
@@ -235,15 +237,25 @@ List<Partition> partitions = new ArrayList<>(); return loop.offload(WorkerPool.F
   }
 
   private PeriodCollector createCollector(MemtableView memtable) {
-NodeEnvironment environment = state.getDirectory().environment();
-// A day's last cutoff is reached well within a day of its closing.
-long minTimeMs = environment.clock().getWallTimeMs() - environment.settings().getMillis(CommonSettings.MAX_LATENESS) - Grain.DAY.getWidthMs();
-return new PeriodCollector(memtable.getDictionary(), environment.settings().getMillis(StoreSettings.CUTOFF_PERIOD), Grain.DAY.getCellStart(minTimeMs));
-}
+    NodeEnvironment environment = state.getDirectory().environment();
+    // A day's last cutoff is reached well within a day of its closing.
+    long minTimeMs =
+        environment.clock().getWallTimeMs()
+            - environment.settings().getMillis(CommonSettings.MAX_LATENESS)
+            - Grain.DAY.getWidthMs();
+    return new PeriodCollector(
+        memtable.getDictionary(),
+        environment.settings().getMillis(StoreSettings.CUTOFF_PERIOD),
+        Grain.DAY.getCellStart(minTimeMs));
+  }
 
-/** Sorts memtable, and returns the tasks that write it. */
+  /** Sorts memtable, and returns the tasks that write it. */
   private List<Task> planTasks(
-      StoreDirectory directory, MemtableView memtable, CutoffGroups cutoffs, PeriodCollector periods, int purgedCount) {
+      StoreDirectory directory,
+      MemtableView memtable,
+      CutoffGroups cutoffs,
+      PeriodCollector periods,
+      int purgedCount) {
     Dictionary dictionary = memtable.getDictionary();
     if (dictionary != state.getView().active().getDictionary()) {
       convertDictionary(dictionary);
@@ -255,9 +267,11 @@ return new PeriodCollector(memtable.getDictionary(), environment.settings().getM
     for (SavedRange saved : ranges) {
       List<RowRun> savedRuns = ranges.size() == 1 ? runs : MemtableView.selectRuns(runs, saved);
       if (!savedRuns.isEmpty()) {
-        tasks.addAll(planRange(directory, memtable, saved, savedRuns, periods, purgedCount)); } }
-periods.addSuperseded(runs);
-state.getPeriodDigests().addFlush(periods);
+        tasks.addAll(planRange(directory, memtable, saved, savedRuns, periods, purgedCount));
+      }
+    }
+    periods.addSuperseded(runs);
+    state.getPeriodDigests().addFlush(periods);
     return tasks;
   }
 
@@ -269,7 +283,9 @@ state.getPeriodDigests().addFlush(periods);
       StoreDirectory directory,
       MemtableView memtable,
       SavedRange saved,
-      List<RowRun> runs, PeriodCollector periods, int purgedCount) {
+      List<RowRun> runs,
+      PeriodCollector periods,
+      int purgedCount) {
     Dictionary dictionary = memtable.getDictionary();
     long rowCount = RowRun.countRows(runs);
     double minTaskRows =
@@ -284,7 +300,7 @@ state.getPeriodDigests().addFlush(periods);
     boundariesMs.addAll(taskEndsMs);
     DigestAccumulator digests = new DigestAccumulator(boundariesMs);
     digests.setListener(periods::addWinner);
-memtable.addDigests(digests, saved);
+    memtable.addDigests(digests, saved);
     List<Long> dayGroupEndsMs = divideDays(digests.getDigests());
     taskEndsMs.addAll(dayGroupEndsMs);
     WorkerPool pool = dayGroupEndsMs.isEmpty() ? WorkerPool.FOLD : WorkerPool.DISK;

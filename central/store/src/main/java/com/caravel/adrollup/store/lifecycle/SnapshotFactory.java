@@ -31,7 +31,8 @@ record SnapshotFactory(
     StoreView view = selection.apply(state.pinView());
     return new PinnedSnapshot(
         view.withVersion(view.version().excludeDays(problemsByDay)),
-        unionUpdater.createTranslator(view), state.getPeriodDigests(),
+        unionUpdater.createTranslator(view),
+        state.getPeriodDigests(),
         new SnapshotMemory(this, pins.addPin(view), view.progress()));
   }
 

@@ -1,5 +1,4 @@
 package com.caravel.adrollup.store.lifecycle;
-import com.caravel.adrollup.store.read.PeriodDigests;
 
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.AdvertiserZones;
@@ -10,6 +9,7 @@ import com.caravel.adrollup.store.cube.RememberedPlans;
 import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.read.PeriodDigests;
 import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.store.version.ManifestFile;
@@ -46,7 +46,7 @@ final class StoreState {
   private final NodeEnvironment environment;
   private final RememberedPlans cubePlans = new RememberedPlans();
   private final PeriodDigests periodDigests = new PeriodDigests();
-private final long memtableBytes;
+  private final long memtableBytes;
   private final TrackedLoop loop;
   private final StoreDirectory directory;
   private final Quarantine quarantine;
@@ -134,10 +134,10 @@ private final long memtableBytes;
 
   /** Returns the limits of the current topology. For the event loop only. */
   PeriodDigests getPeriodDigests() {
-return periodDigests;
-}
+    return periodDigests;
+  }
 
-StoreLimits getLimits() {
+  StoreLimits getLimits() {
     if (!settings.equals(environment.settings())) {
       settings = environment.settings();
       limits = StoreLimits.fromSettings(settings, memtableBytes);

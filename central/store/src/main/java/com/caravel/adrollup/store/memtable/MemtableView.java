@@ -204,9 +204,13 @@ public final class MemtableView {
         .toList();
   }
 
-  /** Retimed rows must cancel within one segment, so all belong to the first range. */
+  /**
+   * Only live rows are divided, and all others belong to the first range. A retraction thus stays
+   * with the row that replaces it, so retimed rows cancel, and no segment or merge is empty.
+   */
   private static boolean isSelected(SavedRange saved, int sectionId, long savedAtMs) {
-    long timeMs = Sections.isRetimed(sectionId) ? SavedRange.START_MS : savedAtMs;
+    boolean isLive = sectionId == Sections.getLiveSection(Sections.getAdvertiserCode(sectionId));
+    long timeMs = isLive ? savedAtMs : SavedRange.START_MS;
     return timeMs >= saved.fromMs() && timeMs < saved.toMs();
   }
 

@@ -1,13 +1,13 @@
 package com.caravel.adrollup.store.read;
-import com.caravel.adrollup.store.segment.SavedTimeIndex;
-import com.caravel.adrollup.store.row.RowRun;
-import com.caravel.adrollup.store.row.BodyHasher;
-import com.caravel.adrollup.store.row.Sections;
-import com.caravel.adrollup.model.event.Dimension;
-import com.caravel.adrollup.store.dictionary.Dictionary;
-import com.caravel.adrollup.store.RowDigest;
-import com.caravel.adrollup.store.Grain;
 
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.store.Grain;
+import com.caravel.adrollup.store.RowDigest;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.row.BodyHasher;
+import com.caravel.adrollup.store.row.RowRun;
+import com.caravel.adrollup.store.row.Sections;
+import com.caravel.adrollup.store.segment.SavedTimeIndex;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -61,7 +61,8 @@ public final class PeriodCollector {
 
   /** Adds the superseded rows of {@code runs}. */
   public void addSuperseded(List<RowRun> runs) {
-    for (RowRun run : periodMs == 0 ? List.<RowRun>of() : RowRun.selectRuns(runs, Sections::isSuperseded)) {
+    for (RowRun run :
+        periodMs == 0 ? List.<RowRun>of() : RowRun.selectRuns(runs, Sections::isSuperseded)) {
       BitSet rows = new BitSet();
       rows.set(0, run.getRowCount());
       SavedTimeIndex.visitRows(
@@ -70,7 +71,11 @@ public final class PeriodCollector {
           run.startRow(),
           (_, block, row, term) ->
               addTerm(
-                  block.getTimeMs(row), block.getSavedAtMs(row), run.sectionId(), block.isVoid(row), term));
+                  block.getTimeMs(row),
+                  block.getSavedAtMs(row),
+                  run.sectionId(),
+                  block.isVoid(row),
+                  term));
     }
   }
 
@@ -116,7 +121,8 @@ public final class PeriodCollector {
     dayStartMs = key.dayStartMs;
     periodStartMs = key.period * periodMs;
     int wordCount = 2 * advertiserCount + 1;
-    boolean hasRoom = (long) wordsByKey.size() * wordCount * Long.BYTES < PeriodDigests.getMaxBytes();
+    boolean hasRoom =
+        (long) wordsByKey.size() * wordCount * Long.BYTES < PeriodDigests.getMaxBytes();
     currentWords = wordsByKey.computeIfAbsent(key, _ -> hasRoom ? new long[wordCount] : null);
   }
 }

@@ -1,10 +1,10 @@
 package com.caravel.adrollup.store.read;
-import com.caravel.adrollup.store.SavedRows.RangeDigests;
-import com.caravel.adrollup.store.SavedRange;
-import com.caravel.adrollup.transport.MemoryBudget;
-import com.caravel.adrollup.store.RowDigest;
-import com.caravel.adrollup.engine.result.LongIndex;
 
+import com.caravel.adrollup.engine.result.LongIndex;
+import com.caravel.adrollup.store.RowDigest;
+import com.caravel.adrollup.store.SavedRange;
+import com.caravel.adrollup.store.SavedRows.RangeDigests;
+import com.caravel.adrollup.transport.MemoryBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -82,7 +82,8 @@ public final class PeriodDigests {
                   .computeIfAbsent(period, _ -> new Sums());
           sums.checksum += checksum;
           digestsByAdvertiser.forEach(
-              (advertiser, digest) -> sums.addDigest(advertiser, digest.rowCount(), digest.digest()));
+              (advertiser, digest) ->
+                  sums.addDigest(advertiser, digest.rowCount(), digest.digest()));
         });
   }
 

@@ -53,7 +53,7 @@ import org.jspecify.annotations.Nullable;
 public final class PinnedSnapshot implements StoreSnapshot {
   private final StoreView view;
   private final ScanTranslator translator;
-private final PeriodDigests periodDigests;
+  private final PeriodDigests periodDigests;
   private final Memory memory;
   private final AtomicBoolean closed = new AtomicBoolean();
   private final ToLongBiFunction<String, Long> watermarkLimiter;
@@ -93,19 +93,21 @@ private final PeriodDigests periodDigests;
         public void release() {}
       };
 
-  public PinnedSnapshot(StoreView view, ScanTranslator translator, PeriodDigests periodDigests, Memory memory) {
+  public PinnedSnapshot(
+      StoreView view, ScanTranslator translator, PeriodDigests periodDigests, Memory memory) {
     this(view, translator, periodDigests, memory, (_, timeMs) -> timeMs);
   }
 
   private PinnedSnapshot(
       StoreView view,
-      ScanTranslator translator, PeriodDigests periodDigests,
+      ScanTranslator translator,
+      PeriodDigests periodDigests,
       Memory memory,
       ToLongBiFunction<String, Long> watermarkLimiter) {
     this.memory = memory;
     this.view = view;
     this.translator = translator;
-this.periodDigests = periodDigests;
+    this.periodDigests = periodDigests;
     this.watermarkLimiter = watermarkLimiter;
     Map<String, Long> limitedMs = new TreeMap<>(view.progress().watermarksMs());
     limitedMs.replaceAll(watermarkLimiter::applyAsLong);
@@ -174,7 +176,9 @@ this.periodDigests = periodDigests;
     return new PinnedSnapshot(
         view.withoutMemtables()
             .withProgress(durable.union(new Progress(Coverage.EMPTY, Map.of(), getRetention()))),
-        new ScanTranslator(null, (_, _) -> {}), periodDigests, NO_MEMTABLES,
+        new ScanTranslator(null, (_, _) -> {}),
+        periodDigests,
+        NO_MEMTABLES,
         watermarkLimiter);
   }
 

@@ -27,7 +27,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link SavedRows} of one view. */
-record ViewSavedRows(StoreView view, ScanTranslator translator, PeriodDigests periodDigests) implements SavedRows {
+record ViewSavedRows(StoreView view, ScanTranslator translator, PeriodDigests periodDigests)
+    implements SavedRows {
   @Override
   public long findMinSavedAtMs(long dayStartMs) {
     return listSegments(dayStartMs).stream()
@@ -58,12 +59,18 @@ record ViewSavedRows(StoreView view, ScanTranslator translator, PeriodDigests pe
 
   @Override
   public List<RangeDigests> computeDigests(long dayStartMs, long[] cutoffsMs) {
-return periodDigests.takeRanges(dayStartMs, cutoffsMs)
-.filter(ranges -> ranges.stream().mapToLong(RangeDigests::checksum).sum() == computeChecksum(dayStartMs, cutoffsMs[cutoffsMs.length - 1]) - computeChecksum(dayStartMs, cutoffsMs[0]))
-.orElseGet(() -> readDigests(dayStartMs, cutoffsMs));
-}
+    return periodDigests
+        .takeRanges(dayStartMs, cutoffsMs)
+        .filter(
+            ranges ->
+                ranges.stream().mapToLong(RangeDigests::checksum).sum()
+                    == computeChecksum(dayStartMs, cutoffsMs[cutoffsMs.length - 1])
+                        - computeChecksum(dayStartMs, cutoffsMs[0]))
+        .orElseGet(() -> readDigests(dayStartMs, cutoffsMs));
+  }
 
-private List<RangeDigests> readDigests(long dayStartMs, long[] cutoffsMs) { int rangeCount = cutoffsMs.length - 1;
+  private List<RangeDigests> readDigests(long dayStartMs, long[] cutoffsMs) {
+    int rangeCount = cutoffsMs.length - 1;
     SavedRange whole = new SavedRange(cutoffsMs[0], cutoffsMs[rangeCount]);
     long[] checksums = new long[rangeCount];
     List<NavigableMap<Long, RowDigest>> digests =

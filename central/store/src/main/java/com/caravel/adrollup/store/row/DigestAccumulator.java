@@ -32,12 +32,12 @@ public final class DigestAccumulator {
   }
 
   /** Receives the arguments of {@link #addRow}. */
-public interface RowListener {
-void acceptRow(long timeMs, long bodyHash, long savedAtMs, int sectionId);
-}
+  public interface RowListener {
+    void acceptRow(long timeMs, long bodyHash, long savedAtMs, int sectionId);
+  }
 
-private final NavigableSet<Long> boundariesMs;
-private @Nullable RowListener listener;
+  private final NavigableSet<Long> boundariesMs;
+  private @Nullable RowListener listener;
   private final NavigableMap<Long, RangeSums> sumsByEnd = new TreeMap<>();
 
   /** A cache of sumsByEnd, mapped by hour. */
@@ -53,13 +53,16 @@ private @Nullable RowListener listener;
   }
 
   public void setListener(RowListener newListener) {
-listener = newListener;
-}
+    listener = newListener;
+  }
 
-/** Adds one row of a section, or subtracts it if it is a retraction. */
+  /** Adds one row of a section, or subtracts it if it is a retraction. */
   public void addRow(long timeMs, long bodyHash, long savedAtMs, int sectionId) {
-    if (listener != null) { listener.acceptRow(timeMs, bodyHash, savedAtMs, sectionId); }
-int weight = Sections.getRowWeight(sectionId); boolean isSuperseded = Sections.isSuperseded(sectionId);
+    if (listener != null) {
+      listener.acceptRow(timeMs, bodyHash, savedAtMs, sectionId);
+    }
+    int weight = Sections.getRowWeight(sectionId);
+    boolean isSuperseded = Sections.isSuperseded(sectionId);
     addSums(
         timeMs,
         isSuperseded ? 0 : weight,
