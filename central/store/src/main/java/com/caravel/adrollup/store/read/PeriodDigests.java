@@ -1,12 +1,12 @@
 package com.caravel.adrollup.store.read;
 
-import com.caravel.adrollup.engine.result.LongIndex;
 import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.SavedRange;
 import com.caravel.adrollup.store.SavedRows.RangeDigests;
 import com.caravel.adrollup.transport.MemoryBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,35 +19,14 @@ import java.util.TreeMap;
  * only a cache, which the segments' checksums confirm. Thread-safe.
  */
 public final class PeriodDigests {
-  private static final int BYTES_PER_ADVERTISER = 56;
+  private static final int BYTES_PER_ADVERTISER = 104;
 
   /** The sums of one day and period. Not thread-safe. */
   private static final class Sums {
-    private final LongIndex advertisers = new LongIndex();
-
-    /** The row count and the digest of each of {@link #advertisers}. */
-    private long[] words = new long[0];
+    final Map<Long, RowDigest> digestsByAdvertiser = new HashMap<>();
 
     /** It includes the voids. */
-    private long checksum;
-
-    private void addDigest(long advertiser, long rowCount, long digest) {
-      int offset = 2 * advertisers.internKey(advertiser);
-      if (offset == words.length) {
-        words = Arrays.copyOf(words, 2 * offset + 2);
-      }
-      words[offset] += rowCount;
-      words[offset + 1] += digest;
-    }
-
-    private void addTo(Map<Long, RowDigest> target) {
-      for (int index = 0; index < advertisers.size(); index++) {
-        target.merge(
-            advertisers.getKey(index),
-            new RowDigest(words[2 * index], words[2 * index + 1]),
-            RowDigest::plus);
-      }
-    }
+    long checksum;
   }
 
   private final long maxEntryCount = getMaxBytes() / BYTES_PER_ADVERTISER;
@@ -67,7 +46,7 @@ public final class PeriodDigests {
     long entryCount =
         sumsByDay.values().stream()
             .flatMap(periods -> periods.values().stream())
-            .mapToLong(sums -> sums.advertisers.size())
+            .mapToLong(sums -> sums.digestsByAdvertiser.size())
             .sum();
     if (periodMs != flush.periodMs || entryCount > maxEntryCount) {
       sumsByDay.clear();
@@ -81,9 +60,7 @@ public final class PeriodDigests {
                   .computeIfAbsent(dayStartMs, _ -> new TreeMap<>())
                   .computeIfAbsent(period, _ -> new Sums());
           sums.checksum += checksum;
-          digestsByAdvertiser.forEach(
-              (advertiser, digest) ->
-                  sums.addDigest(advertiser, digest.rowCount(), digest.digest()));
+          addDigests(digestsByAdvertiser, sums.digestsByAdvertiser);
         });
   }
 
@@ -110,11 +87,15 @@ public final class PeriodDigests {
                   Math.floorDiv(cutoffsMs[index], periodMs))
               .values()) {
         checksum += sums.checksum;
-        sums.addTo(digests);
+        addDigests(sums.digestsByAdvertiser, digests);
       }
       digests.values().removeIf(RowDigest.EMPTY::equals);
       ranges.add(new RangeDigests(checksum, digests));
     }
     return Optional.of(ranges);
+  }
+
+  private static void addDigests(Map<Long, RowDigest> source, Map<Long, RowDigest> target) {
+    source.forEach((advertiser, digest) -> target.merge(advertiser, digest, RowDigest::plus));
   }
 }
