@@ -1,7 +1,9 @@
 package com.caravel.adrollup.mirror;
 
+import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogRecord;
+import com.caravel.adrollup.mirror.MirrorProtocol.BacklogRequest;
 import com.caravel.adrollup.mirror.MirrorProtocol.BacklogResponse;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
@@ -38,6 +40,7 @@ final class BacklogLane {
    */
   private static final long PREFETCH_TIMEOUT_MS = 750;
 
+  private static final int READERS_PER_PLANNING_DELAY_MS = 8;
   private static final int FRESH_BYTES_PER_GUARANTEED_BYTE = 10;
 
   /**
@@ -58,10 +61,15 @@ final class BacklogLane {
     final Delivery delivery;
     final long requestTimeMs;
     final CompletableFuture<Message<BacklogResponse>> response = new CompletableFuture<>();
+
+    /** The part of missing that the reader is getting from workers. */
+    final Coverage outstanding;
+
     Coverage missing;
 
-    Reader(Coverage missing, Delivery delivery, long requestTimeMs) {
-      this.missing = missing;
+    Reader(BacklogRequest request, Delivery delivery, long requestTimeMs) {
+      missing = request.missing().union(request.outstanding());
+      outstanding = request.outstanding();
       this.delivery = delivery;
       this.requestTimeMs = requestTimeMs;
     }
@@ -90,10 +98,11 @@ final class BacklogLane {
     trailingCache = new Cache();
   }
 
-  /** Answers once enough of missing is cached, or after a heartbeat interval. */
+  /** Answers once enough of the missing batches are cached, or after a heartbeat interval. */
   CompletableFuture<Message<BacklogResponse>> readBatches(
-      String nodeName, Coverage missing, Delivery delivery) {
-    Reader reader = new Reader(missing, delivery, context.getNowMs());
+      String nodeName, BacklogRequest request, Delivery delivery) {
+    Coverage missing = request.missing();
+    Reader reader = new Reader(request, delivery, context.getNowMs());
     prefetchExpiryMs = context.getNowMs() + context.scaleTimeoutMs(PREFETCH_TIMEOUT_MS);
     Reader previous = readersByNode.put(nodeName, reader);
     if (previous != null) {
@@ -142,6 +151,13 @@ final class BacklogLane {
     readersByNode.clear();
   }
 
+  /** Forgets the chunks that are lost, so that they are fetched again if a reader lacks them. */
+  void discardChunks(Predicate<Chunk> isLost) {
+    leadingCache.discardChunks(isLost);
+    trailingCache.discardChunks(isLost);
+    scheduleFetches();
+  }
+
   boolean hasReaders() {
     return !readersByNode.isEmpty();
   }
@@ -159,11 +175,17 @@ final class BacklogLane {
         pacer.getWindowBytes(context.getNowMs(), getMaxRoundTripMs()), capacityBytes * 3 / 8);
   }
 
-  // Planning is linear in the number of readers, so their simultaneous requests share one pass.
+  // Planning is linear in the number of readers, so the more there are, the more requests share one pass.
   private void scheduleFetches() {
     if (!fetchScheduled) {
       fetchScheduled = true;
-      context.environment().loop().execute(this::fetchDemand);
+      EventLoop loop = context.environment().loop();
+      long delayMs = readersByNode.size() / READERS_PER_PLANNING_DELAY_MS;
+      if (delayMs == 0) {
+        loop.execute(this::fetchDemand);
+      } else {
+        loop.schedule(delayMs, this::fetchDemand);
+      }
     }
   }
 
@@ -212,7 +234,7 @@ final class BacklogLane {
   private Set<String> findSlowerReaders() {
     return readersByNode.entrySet().stream()
         .sorted(Comparator.comparingLong(entry -> entry.getValue().missing.getBatchCount()))
-        .collect(Collectors.groupingBy(entry -> entry.getValue().delivery.getPartIndex()))
+        .collect(Collectors.groupingBy(entry -> entry.getValue().delivery.getShardId()))
         .values()
         .stream()
         .flatMap(shardReaders -> shardReaders.stream().skip(1))
@@ -261,10 +283,11 @@ final class BacklogLane {
   private void sendResponse(Reader reader) {
     if (!reader.response.isDone()) {
       List<BatchRun> runs = reader.delivery.getRuns();
+      // The chunks at workers must stay until the reader has read them there.
       reader.missing = reader.missing.difference(BatchRun.uniteAll(runs.stream()));
       reader.response.complete(
           new Message<>(
-              new BacklogResponse(runs, findUnavailable(reader.missing)),
+              new BacklogResponse(runs, reader.delivery.getRemoteParts(), findUnavailable(reader.missing)),
               reader.delivery.createPayload()));
     }
   }
@@ -291,25 +314,23 @@ final class BacklogLane {
 
     @Override
     public void recordResponse(
-        StreamId stream,
-        List<LogRecord> records,
-        long queuedBytes,
+ChunkLoader.Summary summary, long queuedBytes,
         long laneBytes,
         long durationMs) {
       pacer.recordDelay(queuedBytes, durationMs);
       pacer.recordDelivery(context.getNowMs(), laneBytes, durationMs);
-      recentBatches.recordAges(stream, records, context.environment().clock().getWallTimeMs());
+      recentBatches.recordAges(summary.run().stream(), summary.recentOffset());
     }
 
     @Override
     public void acceptChunk(Chunk chunk) {
-      Coverage added = chunk.getRun().toCoverage();
+      Coverage added = chunk.run().toCoverage();
       chunks.add(chunk);
       coverage = coverage.union(added);
-      cachedBytes += chunk.getSizeBytes();
+      cachedBytes += chunk.sizeBytes();
       for (Reader reader :
           selectReaders(node -> equals(trailingCache) || !isTrailing(node)).toList()) {
-        if (!reader.response.isDone() && !added.intersection(reader.missing).isEmpty()) {
+        if (!reader.response.isDone() && added.intersects(reader.missing) && !reader.outstanding.containsAll(added)) {
           reader.delivery.offerChunk(chunk);
           respondIfLarge(reader);
         }
@@ -347,14 +368,23 @@ final class BacklogLane {
       for (Iterator<Chunk> iterator = chunks.iterator();
           cachedBytes > targetBytes && iterator.hasNext(); ) {
         Chunk chunk = iterator.next();
-        Coverage batches = chunk.getRun().toCoverage();
-        if (batches.intersection(demand).isEmpty()) {
+        Coverage batches = chunk.run().toCoverage();
+        if (!batches.intersects(demand)) {
           iterator.remove();
-          coverage = coverage.difference(batches);
-          cachedBytes -= chunk.getSizeBytes();
-          context.index().removeChunk(chunk);
+          releaseChunk(chunk);
         }
       }
+    }
+
+    void discardChunks(Predicate<Chunk> isLost) {
+      chunks.stream().filter(isLost).forEach(this::releaseChunk);
+      chunks.removeIf(isLost);
+    }
+
+    private void releaseChunk(Chunk chunk) {
+      coverage = coverage.difference(chunk.run().toCoverage());
+      cachedBytes -= chunk.sizeBytes();
+      context.index().removeChunk(chunk);
     }
   }
 }

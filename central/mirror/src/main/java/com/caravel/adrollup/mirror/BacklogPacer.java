@@ -16,7 +16,7 @@ import java.util.Deque;
 final class BacklogPacer {
   private static final long MIN_WINDOW_BYTES = 32 << 10;
   private static final long INITIAL_WINDOW_BYTES = 64 << 10;
-  private static final long MAX_WINDOW_BYTES = 64 << 20;
+  private static final long MAX_WINDOW_BYTES = 256 << 20;
 
   /** A rate limiter lets short bursts pass, so a shorter sample can overstate the rate. */
   private static final long MIN_SAMPLE_DURATION_MS = 75;

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.mirror;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.log.LogRecord;
@@ -24,12 +26,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
-/** Keeps a window of fetches outstanding on one lane, and splits their results. Event loop only. */
+/** Keeps a window of fetches outstanding on one lane, on this node and its workers. Event loop only. */
 final class ChunkFetcher {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ChunkFetcher.class);
   private static final int MAX_FETCH_COUNT = 64;
   private static final int FETCHES_PER_WINDOW = 4;
   private static final int MAX_CHUNK_BYTES = 1 << 20;
+
+  /** With workers, both limits grow by this factor. The mirror's own work is for each chunk. */
+  private static final int WORKER_FACTOR = 2;
+
   private static final double INITIAL_BATCH_BYTES = 4_096;
   private static final long MIN_TIMEOUT_MS = 5_000;
   private static final long MAX_TIMEOUT_MS = 120_000;
@@ -58,11 +63,7 @@ final class ChunkFetcher {
      * fetches, and the lane received laneBytes meanwhile.
      */
     default void recordResponse(
-        StreamId stream,
-        List<LogRecord> records,
-        long queuedBytes,
-        long laneBytes,
-        long durationMs) {}
+ChunkLoader.Summary summary, long queuedBytes, long laneBytes, long durationMs) {}
 
     /** Takes ownership of a chunk that was just added to the index. */
     void acceptChunk(Chunk chunk);
@@ -74,6 +75,7 @@ final class ChunkFetcher {
   private record Fetch(
       long number,
       String nodeName,
+      @Nullable WorkerClient worker,
       BatchRun run,
       long estimatedBytes,
       long startMs,
@@ -107,16 +109,17 @@ final class ChunkFetcher {
     }
     Map<String, Inventory> inventories = context.poller().getInventories();
     // Another node takes over from one that stopped answering, long before the fetch times out.
-    fetches.removeIf(fetch -> !inventories.containsKey(fetch.nodeName()));
+    fetches.removeIf(fetch -> !inventories.containsKey(fetch.nodeName()) || (fetch.worker() != null && fetch.worker().isUnreachable()));
     abandonSlowFetches(inventories);
     hedged = hedged.intersection(remaining);
     remaining =
         remaining
             .difference(getOutstanding())
             .intersection(context.poller().uniteInventories(Inventory::stored));
-    int chunkBytes = Math.clamp(windowBytes / FETCHES_PER_WINDOW, 1, MAX_CHUNK_BYTES);
+    int factor = context.workers().getActiveCount() > 0 ? WORKER_FACTOR : 1;
+    int chunkBytes = Math.clamp(windowBytes / FETCHES_PER_WINDOW, 1, factor * MAX_CHUNK_BYTES);
     while (!remaining.isEmpty()
-        && fetches.size() < MAX_FETCH_COUNT
+        && fetches.size() < factor * MAX_FETCH_COUNT
         && getOutstandingBytes() < windowBytes) {
       Fetch fetch = planFetch(remaining, inventories, chunkBytes);
       remaining = remaining.difference(fetch.run().toCoverage());
@@ -157,10 +160,13 @@ final class ChunkFetcher {
       }
       List<String> sources =
           listSources(inventories, fetch.run().stream(), fetch.run().range().start());
-      OptionalLong bestDelayMs = sourceDelays.findBestDelayMs(sources, listRequests(), nowMs);
+      // A slow worker delays its requests to all site nodes, which would make none look better.
+      List<SourceDelays.Request> requests = fetch.worker() == null ? listRequests() : List.of();
+      OptionalLong bestDelayMs = sourceDelays.findBestDelayMs(sources, requests, nowMs);
       if (bestDelayMs.isPresent() && excessMs > HEDGE_DELAY_FACTOR * bestDelayMs.getAsLong()) {
         hedged = hedged.union(fetch.run().toCoverage());
         fetches.remove(fetch);
+        Optional.ofNullable(fetch.worker()).ifPresent(WorkerClient::startBackoff);
       }
     }
   }
@@ -202,11 +208,13 @@ final class ChunkFetcher {
     OffsetRange range = newestFirst ? ranges.getLast() : ranges.getFirst();
     long batchCount = Math.clamp((long) (chunkBytes / meanBatchBytes), 1L, range.size());
     long startOffset = newestFirst ? range.end() - batchCount : range.start();
+    long estimatedBytes = (long) (batchCount * meanBatchBytes);
     return new Fetch(
         fetchCount,
         source,
+        context.workers().selectWorker(estimatedBytes),
         new BatchRun(stream, startOffset, startOffset + batchCount),
-        (long) (batchCount * meanBatchBytes),
+        estimatedBytes,
         context.getNowMs(),
         getOutstandingBytes(),
         fetchedBytes);
@@ -216,99 +224,67 @@ final class ChunkFetcher {
     fetches.add(fetch);
     requestsByFetchNumber.put(
         fetch.number(), new SourceDelays.Request(fetch.nodeName(), fetch.startMs()));
-    OffsetRange range = fetch.run().range();
-    // A site node serves requests that may wait before those that may not.
-    var request =
-        new LogProtocol.FetchRequest(
-            fetch.run().stream(),
-            range.start(),
-            range.end(),
-            maxBytes,
-            lane == Lane.SITE_FRESH ? 1 : 0);
-    long requestTimeoutMs = timeoutMs;
+    var load =
+        new ChunkLoader.Load(
+            fetch.nodeName(), lane, fetch.run(), fetch.estimatedBytes(), maxBytes, timeoutMs);
+    WorkerClient worker = fetch.worker();
+    CompletableFuture<ChunkLoader.Result> result =
+        worker == null
+            ? context
+                .loader()
+                .loadChunk(
+                    load, context.routing(), () -> requestsByFetchNumber.remove(fetch.number()))
+            : worker.loadChunk(load, context.routing().getPartCount());
     context
         .environment()
         .loop()
-        .haltOnFailure(
-            context
-                .client()
-                .fetchRecords(fetch.nodeName(), lane, request, requestTimeoutMs)
-                .exceptionally(
-                    failure -> {
-                      LOGGER
-                          .atLevel(
-                              Futures.unwrap(failure) instanceof UnsupportedFormatException
-                                  ? Level.ERROR
-                                  : Level.DEBUG)
-                          .log(
-                              "Fetching {} from node={} failed: {}",
-                              fetch.run(),
-                              fetch.nodeName(),
-                              failure.toString());
-                      if (Futures.unwrap(failure) instanceof TimeoutException
-                          && fetches.contains(fetch)) {
-                        // The node answers, so the link may be too slow for one batch within the
-                        // timeout.
-                        timeoutMs = Math.min(MAX_TIMEOUT_MS, 2 * requestTimeoutMs);
-                      }
-                      return List.of();
-                    })
-                .thenAccept(records -> acceptRecords(fetch, records)));
+        .haltOnFailure(result.thenAccept(loaded -> acceptResult(fetch, load, loaded)));
   }
 
-  private void acceptRecords(Fetch fetch, List<LogRecord> records) {
-    EventLoop loop = context.environment().loop();
-    long durationMs = context.getNowMs() - fetch.startMs();
+  private void acceptResult(Fetch fetch, ChunkLoader.Load load, ChunkLoader.Result result) {
+    ChunkLoader.Summary summary = result.summary();
+    Chunk chunk = result.chunk();
     requestsByFetchNumber.remove(fetch.number());
-    sourceDelays.recordDuration(
-        fetch.nodeName(),
-        context.getNowMs(),
-        durationMs + (records.isEmpty() ? RETRY_DELAY_MS : 0));
-    if (records.isEmpty()) {
-      loop.schedule(RETRY_DELAY_MS, () -> finishFetch(fetch));
+    // A worker's failure says nothing about the site node.
+    if (chunk != null || fetch.worker() == null) {
+      sourceDelays.recordDuration(
+          fetch.nodeName(),
+          context.getNowMs(),
+          summary.fetchMs() + (chunk == null ? RETRY_DELAY_MS : 0));
+    }
+    if (chunk != null) {
+      acceptChunk(fetch, summary, chunk);
       return;
     }
-    long byteCount = records.stream().mapToLong(LogRecord::getSizeBytes).sum();
-    double batchBytes = (double) byteCount / records.size();
-    meanBatchBytes = fetchedBytes == 0 ? batchBytes : (meanBatchBytes + batchBytes) / 2;
-    fetchedBytes += byteCount;
+    long delayMs = RETRY_DELAY_MS;
+    if (summary.outcome() == ChunkLoader.Outcome.UNSUPPORTED) {
+      // The batches stay in the site's log, and hold its watermark until this node is upgraded.
+      context.index().markUnsupported(fetch.run());
+      delayMs = UNSUPPORTED_RETRY_DELAY_MS;
+    } else if (summary.outcome() == ChunkLoader.Outcome.TIMED_OUT && fetches.contains(fetch)) {
+      // The node answers, so the link may be too slow for one batch within the timeout.
+      timeoutMs = Math.min(MAX_TIMEOUT_MS, 2 * load.timeoutMs());
+    }
+    context.environment().loop().schedule(delayMs, () -> finishFetch(fetch));
+  }
 
+  private void acceptChunk(Fetch fetch, ChunkLoader.Summary summary, Chunk chunk) {
+    double batchBytes = (double) summary.fetchedBytes() / chunk.run().range().size();
+    meanBatchBytes = fetchedBytes == 0 ? batchBytes : (meanBatchBytes + batchBytes) / 2;
+    fetchedBytes += summary.fetchedBytes();
     timeoutMs =
-        Math.clamp(4 * durationMs, Math.max(MIN_TIMEOUT_MS, timeoutMs * 7 / 8), MAX_TIMEOUT_MS);
-    Supplier<Chunk> splitter = () -> Chunk.create(fetch.run().stream(), records, context.routing());
-    CompletableFuture<Chunk> result =
-        context.routing().getPartCount() == 1
-            ? CompletableFuture.completedFuture(splitter.get())
-            : loop.offloadMeasured(WorkerPool.FOLD, byteCount, _ -> {}, splitter::get);
-    loop.haltOnFailure(
-        result
-            .thenAccept(
-                chunk -> {
-                  listener.recordResponse(
-                      fetch.run().stream(),
-                      records,
-                      fetch.queuedBytesAtStart(),
-                      fetchedBytes - fetch.fetchedBytesAtStart(),
-                      context.getNowMs() - fetch.startMs());
-                  expansion = Math.max(1, (double) chunk.getSizeBytes() / byteCount);
-                  if (context.index().addChunk(chunk)) {
-                    listener.acceptChunk(chunk);
-                  }
-                  finishFetch(fetch);
-                })
-            .exceptionallyCompose(
-                failure -> {
-                  if (!(Futures.unwrap(failure)
-                      instanceof UnsupportedFormatException unsupported)) {
-                    return CompletableFuture.failedFuture(failure);
-                  }
-                  // The batches stay in the site's log, and hold its watermark until this node is
-                  // upgraded.
-                  LOGGER.error("Cannot split {}: {}", fetch.run(), unsupported.getMessage());
-                  context.index().markUnsupported(fetch.run());
-                  loop.schedule(UNSUPPORTED_RETRY_DELAY_MS, () -> finishFetch(fetch));
-                  return CompletableFuture.allOf();
-                }));
+        Math.clamp(
+            4 * summary.fetchMs(), Math.max(MIN_TIMEOUT_MS, timeoutMs * 7 / 8), MAX_TIMEOUT_MS);
+    listener.recordResponse(
+        summary,
+        fetch.queuedBytesAtStart(),
+        fetchedBytes - fetch.fetchedBytesAtStart(),
+        context.getNowMs() - fetch.startMs());
+    expansion = Math.max(1, (double) chunk.sizeBytes() / summary.fetchedBytes());
+    if (context.index().addChunk(chunk)) {
+      listener.acceptChunk(chunk);
+    }
+    finishFetch(fetch);
   }
 
   private void finishFetch(Fetch fetch) {

@@ -1,57 +1,77 @@
 package com.caravel.adrollup.mirror;
 
-import com.caravel.adrollup.transport.Message;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
-
-/** Collects one part of several chunks for a response. */
+import java.util.Map;
+import com.caravel.adrollup.transport.Message;
+import java.util.TreeMap;
+/** Collects one shard's part of several chunks for a response. */
 final class Delivery {
-  private static final int MAX_PAYLOAD_BYTES = Message.MAX_PAYLOAD_BYTES / 4;
+  static final int MAX_PAYLOAD_BYTES = Message.MAX_PAYLOAD_BYTES / 4;
+
   private static final Comparator<Chunk> OFFSET_ORDER =
-      Comparator.comparing((Chunk chunk) -> chunk.getRun().stream())
-          .thenComparingLong(chunk -> chunk.getRun().range().start());
+      Comparator.comparing((Chunk chunk) -> chunk.run().stream())
+          .thenComparingLong(chunk -> chunk.run().range().start());
 
-  private final int partIndex;
+  private final int shardId;
   private final int maxBytes;
-  private final List<Chunk> chunks = new ArrayList<>();
-  private int byteCount;
+  private final List<Chunk.Local> localChunks = new ArrayList<>();
+  private final Map<String, RemoteParts> partsByWorker = new TreeMap<>();
+  private long byteCount;
 
-  Delivery(int partIndex, int maxBytes) {
-    this.partIndex = partIndex;
+  Delivery(int shardId, int maxBytes) {
+    this.shardId = shardId;
     this.maxBytes = Math.min(maxBytes, MAX_PAYLOAD_BYTES);
   }
 
   /** Adds chunk and returns true, unless the response is full. */
   boolean offerChunk(Chunk chunk) {
-    int length = chunk.getFrames(partIndex).length;
+    long length =
+        switch (chunk) {
+          case Chunk.Local local -> local.getFrames(shardId).length;
+          case Chunk.Remote remote -> Math.ceilDiv(remote.sizeBytes(), remote.partCount());
+        };
     if (byteCount >= maxBytes || (byteCount > 0 && length > MAX_PAYLOAD_BYTES)) {
       return false;
     }
-    chunks.add(chunk);
+    switch (chunk) {
+      case Chunk.Local local -> localChunks.add(local);
+      case Chunk.Remote remote ->
+          partsByWorker.merge(
+              remote.workerName(),
+              new RemoteParts(
+                  remote.workerName(), remote.sessionId(), remote.run().toCoverage(), length),
+              (earlier, added) ->
+                  new RemoteParts(
+                      added.workerName(),
+                      added.sessionId(),
+                      earlier.batches().union(added.batches()),
+                      earlier.byteCount() + added.byteCount()));
+    }
     byteCount += length;
     return true;
   }
 
-  int getPartIndex() {
-    return partIndex;
+  int getShardId() {
+    return shardId;
   }
 
   boolean isEmpty() {
-    return chunks.isEmpty();
+    return byteCount == 0;
   }
 
-  /** Returns whether the payload is full or has at least minBytes. */
+  /** Returns whether the response is full, or has at least minBytes here and at workers. */
   boolean hasPayloadOf(int minBytes) {
     return byteCount >= Math.min(minBytes, maxBytes);
   }
 
-  /** Joins adjacent chunks, because a replica needs at least one task for each run. */
+  /** Describes the payload. It joins adjacent chunks, since a replica needs a task for each run. */
   List<BatchRun> getRuns() {
     List<BatchRun> runs = new ArrayList<>();
-    for (Chunk chunk : sortChunks()) {
-      BatchRun run = chunk.getRun();
+    for (Chunk chunk : sortLocalChunks()) {
+      BatchRun run = chunk.run();
       boolean adjacent =
           !runs.isEmpty()
               && runs.getLast().stream().equals(run.stream())
@@ -64,12 +84,18 @@ final class Delivery {
     return runs;
   }
 
-  List<ByteBuffer> createPayload() {
-    return sortChunks().stream().map(chunk -> ByteBuffer.wrap(chunk.getFrames(partIndex))).toList();
+  List<RemoteParts> getRemoteParts() {
+    return List.copyOf(partsByWorker.values());
   }
 
-  private List<Chunk> sortChunks() {
-    chunks.sort(OFFSET_ORDER);
-    return chunks;
+  List<ByteBuffer> createPayload() {
+    return sortLocalChunks().stream()
+        .map(chunk -> ByteBuffer.wrap(chunk.getFrames(shardId)))
+        .toList();
+  }
+
+  private List<Chunk.Local> sortLocalChunks() {
+    localChunks.sort(OFFSET_ORDER);
+    return localChunks;
   }
 }

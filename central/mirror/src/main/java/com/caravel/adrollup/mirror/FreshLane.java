@@ -1,5 +1,6 @@
 package com.caravel.adrollup.mirror;
 
+import java.util.function.Predicate;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.transport.Lane;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ final class FreshLane implements ChunkFetcher.Listener {
   private @Nullable Increment previouslyKnown;
   private long nextSequence;
   private long unreadSequence;
+  private long retainedSequence;
   private long cachedBytes;
   private long capacityBytes;
   private long lastBlockedMs;
@@ -81,7 +83,7 @@ final class FreshLane implements ChunkFetcher.Listener {
    * evictions again, and each of its requests would add a gap to its coverage.
    */
   long fillDelivery(long sequence, Delivery delivery) {
-    if (sequence != nextSequence && !entriesBySequence.containsKey(sequence)) {
+    if (sequence < retainedSequence || sequence > nextSequence) {
       return nextSequence;
     }
     long endSequence = nextSequence;
@@ -95,6 +97,20 @@ final class FreshLane implements ChunkFetcher.Listener {
     return endSequence;
   }
 
+  /** Forgets the chunks that are lost, and fetches the recent ones among them again. */
+  void discardChunks(Predicate<Chunk> isLost) {
+    for (Iterator<Entry> entries = entriesBySequence.values().iterator(); entries.hasNext(); ) {
+      Entry entry = entries.next();
+      if (isLost.test(entry.chunk())) {
+        entries.remove();
+        releaseChunk(entry.chunk());
+        increments.add(new Increment(entry.timeMs(), entry.chunk().run().toCoverage()));
+      }
+    }
+    increments.removeIf(increment -> isOlderThan(increment, MAX_INCREMENT_AGE_MS));
+    resumeFetching();
+  }
+
   long getNextSequence() {
     return nextSequence;
   }
@@ -105,7 +121,7 @@ final class FreshLane implements ChunkFetcher.Listener {
         .union(
             BatchRun.uniteAll(
                 entriesBySequence.tailMap(sequence, true).values().stream()
-                    .map(entry -> entry.chunk().getRun())));
+                    .map(entry -> entry.chunk().run())));
   }
 
   /** Returns the batches that this lane is fetching or about to fetch. */
@@ -140,7 +156,7 @@ final class FreshLane implements ChunkFetcher.Listener {
   @Override
   public void acceptChunk(Chunk chunk) {
     entriesBySequence.put(nextSequence++, new Entry(context.getNowMs(), chunk));
-    cachedBytes += chunk.getSizeBytes();
+    cachedBytes += chunk.sizeBytes();
     // An increment can exceed the cache, so it must not name batches that are evicted before its
     // end.
     Coverage cached = context.index().getCoverage();
@@ -170,7 +186,7 @@ final class FreshLane implements ChunkFetcher.Listener {
   /** Returns the size of the chunks that no reader has taken. */
   long getUnreadBytes() {
     return entriesBySequence.tailMap(unreadSequence, true).values().stream()
-        .mapToLong(entry -> entry.chunk().getSizeBytes())
+        .mapToLong(entry -> entry.chunk().sizeBytes())
         .sum();
   }
 
@@ -183,16 +199,20 @@ final class FreshLane implements ChunkFetcher.Listener {
   }
 
   private void evictEntries() {
-    for (Iterator<Entry> entries = entriesBySequence.values().iterator(); entries.hasNext(); ) {
-      Entry entry = entries.next();
-      boolean overCapacity = cachedBytes > capacityBytes && entries.hasNext();
+    while (!entriesBySequence.isEmpty()) {
+      Entry entry = entriesBySequence.firstEntry().getValue();
+      boolean overCapacity = cachedBytes > capacityBytes && entriesBySequence.size() > 1;
       if (!overCapacity
           && context.getNowMs() - entry.timeMs() < context.scaleTimeoutMs(RETENTION_MS)) {
         return;
       }
-      entries.remove();
-      cachedBytes -= entry.chunk().getSizeBytes();
-      context.index().removeChunk(entry.chunk());
+      retainedSequence = entriesBySequence.pollFirstEntry().getKey() + 1;
+      releaseChunk(entry.chunk());
     }
+  }
+
+  private void releaseChunk(Chunk chunk) {
+    cachedBytes -= chunk.sizeBytes();
+    context.index().removeChunk(chunk);
   }
 }

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.mirror;
 
+import com.caravel.adrollup.mirror.WorkerProtocol.PartsResponse;
+import java.util.function.Predicate;
+import com.caravel.adrollup.mirror.WorkerProtocol.ReadPartsRequest;
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.mirror.MirrorProtocol.BacklogRequest;
@@ -21,8 +24,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Mirrors one stripe of a site group for one fixed list of shards. Event loop only. */
-final class GroupMirror {
+/** Mirrors one site group for one fixed list of shards. Event loop only. */
+final class GroupMirror implements CacheShare.User {
   /**
    * Readers ask again at once. Those that do not have left, and fetching for them wastes the link.
    */
@@ -37,13 +40,11 @@ final class GroupMirror {
   private record Waiter(
       String nodeName,
       FreshRequest request,
-      int partIndex,
       long sequence,
       CompletableFuture<Message<FreshResponse>> response) {}
 
   private final NodeEnvironment environment;
   private final SiteGroup group;
-  private final Stripe stripe;
 
   private final long sessionId;
   private final MirrorContext context;
@@ -72,21 +73,23 @@ final class GroupMirror {
   GroupMirror(
       NodeEnvironment environment,
       LogClient client,
+      ChunkLoader loader,
       DiskRegistry disks,
       NodeHealth health,
-      SiteGroup group,
-      Stripe stripe) {
+      SiteGroup group) {
     this.environment = environment;
     this.health = health;
     this.group = group;
-    this.stripe = stripe;
 
     sessionId = environment.random().nextLong(1, Long.MAX_VALUE);
     poller =
         new InventoryPoller(environment, client, disks, group.nodes(), this::processInventories);
-    context =
-        new MirrorContext(
-            environment, client, poller, new ChunkIndex(), new Routing(environment.topology()));
+    ChunkIndex index = new ChunkIndex();
+    Routing routing = new Routing(environment.topology());
+    var workers =
+        new WorkerSelector(
+            environment, loader, index, group.name(), sessionId, routing.getPartCount());
+    context = new MirrorContext(environment, client, loader, workers, poller, index, routing);
     freshLane = new FreshLane(context, this::scheduleNotification, this::notifyReaders);
     backlogLane = new BacklogLane(context, freshLane);
     releaser = new Releaser(context);
@@ -95,7 +98,7 @@ final class GroupMirror {
   }
 
   CompletableFuture<Message<FreshResponse>> readFresh(String nodeName, FreshRequest request) {
-    int partIndex = context.routing().getPartIndex(request.shardId());
+    context.routing().checkShard(request.shardId());
     Cursor cursor = request.cursor();
     boolean resumed = cursor.sessionId() == sessionId;
     readerDelays.recordRequest(nodeName, resumed, context.getNowMs());
@@ -103,7 +106,6 @@ final class GroupMirror {
         new Waiter(
             nodeName,
             request,
-            partIndex,
             resumed ? cursor.sequence() : freshLane.getNextSequence(),
             new CompletableFuture<>());
     // A few chunks that have arrived since the last notification wait for the next.
@@ -121,10 +123,41 @@ final class GroupMirror {
 
   CompletableFuture<Message<BacklogResponse>> readBacklog(String nodeName, BacklogRequest request) {
     recordActivity();
+    context.routing().checkShard(request.shardId());
     return backlogLane.readBatches(
-        nodeName,
-        request.missing(),
-        new Delivery(context.routing().getPartIndex(request.shardId()), request.maxBytes()));
+        nodeName, request, new Delivery(request.shardId(), request.maxBytes()));
+  }
+
+  /** Serves {@link WorkerProtocol#FORWARD_PARTS}. */
+  CompletableFuture<Message<PartsResponse>> forwardParts(ReadPartsRequest request) {
+    String workerName = request.parts().workerName();
+    WorkerClient worker = context.workers().findWorker(workerName);
+    CompletableFuture<Message<PartsResponse>> result =
+        worker == null
+            ? CompletableFuture.completedFuture(
+                Message.of(new PartsResponse(List.of(), request.parts().batches())))
+            : worker.forwardRead(request);
+    return result.thenApply(
+        response -> {
+          discardChunks(workerName, response.body().absent());
+          return response;
+        });
+  }
+
+  long getSessionId() {
+    return sessionId;
+  }
+
+  private void discardChunks(String workerName, Coverage batches) {
+    if (context.index().getRemoteCoverage(workerName).intersects(batches)) {
+      Predicate<Chunk> isLost =
+          chunk ->
+              chunk instanceof Chunk.Remote remote
+                  && remote.workerName().equals(workerName)
+                  && batches.intersects(chunk.run().toCoverage());
+      backlogLane.discardChunks(isLost);
+      freshLane.discardChunks(isLost);
+    }
   }
 
   String getGroupName() {
@@ -147,7 +180,7 @@ final class GroupMirror {
     unusedExpiryMs = context.getNowMs() + context.scaleTimeoutMs(UNUSED_TIMEOUT_MS);
   }
 
-  /** The readers of an idle stripe wait for longer than the timeout, without a new request. */
+  /** The readers of an idle group may wait for longer than the timeout, without a new request. */
   boolean isUnused() {
     return waitersByReader.isEmpty() && context.getNowMs() > unusedExpiryMs;
   }
@@ -157,16 +190,18 @@ final class GroupMirror {
         && context.routing().hasSameParts(new Routing(topology));
   }
 
-  boolean usesFreshCache() {
+  @Override
+  public boolean usesFreshCache() {
     return hasReaders() || freshLane.getCachedBytes() > 0;
   }
 
-  boolean usesBacklogCache() {
+  @Override
+  public boolean usesBacklogCache() {
     return backlogLane.hasReaders();
   }
 
-  /** Runs once per poll interval, with the size of each lane's cache. */
-  void runMaintenance(long freshCapacityBytes, long backlogCapacityBytes) {
+  /** Runs once per poll interval, with its share of this node's cache. */
+  void runMaintenance(CacheShare share) {
     Topology topology = environment.topology();
     long idleIntervalMs = MirrorSettings.getIdlePollIntervalMs(topology);
     if (!poller.hasCheckpointWithin(idleIntervalMs + MirrorSettings.getPollIntervalMs(topology))) {
@@ -177,9 +212,10 @@ final class GroupMirror {
     lastPollMs = context.getNowMs();
     poller.startRound();
     health.recordReaderDelay(readerDelays.computeMedianMs(context.getNowMs()));
-    freshLane.runMaintenance(freshCapacityBytes);
-    backlogLane.runMaintenance(backlogCapacityBytes);
-    if ((hasReaders() || context.getNowMs() < releaseRequestExpiryMs) && stripe.index() == 0) {
+    CacheShare capacity = context.workers().runMaintenance(share, backlogLane.hasReaders());
+    freshLane.runMaintenance(capacity.freshBytes());
+    backlogLane.runMaintenance(capacity.backlogBytes());
+    if (hasReaders() || context.getNowMs() < releaseRequestExpiryMs) {
       releaser.runMaintenance();
     }
     if (groupIdle) {
@@ -216,7 +252,8 @@ final class GroupMirror {
         poller.getInventories().values().stream()
             .mapToLong(Inventory::unreleasedBytes)
             .max()
-            .orElse(0));
+            .orElse(0),
+ context.workers().getActiveCount());
   }
 
   MirrorStatus.Traffic getTraffic() {
@@ -246,16 +283,12 @@ final class GroupMirror {
       recordActivity();
     }
     if (hasReaders()) {
-      freshLane.updateKnown(stripe.selectStreams(known, group));
+      freshLane.updateKnown(known);
     }
     // Otherwise the checkpoint travels with the batches that it names, which halves the responses.
     if (freshLane.isIdle()
         && context.getNowMs() - lastUpdateMs
-            >= Math.max(
-                Math.max(
-                    MirrorSettings.getMinUpdateIntervalMs(environment.topology()),
-                    getSizeDelayMs()),
-                groupIdle ? MirrorSettings.getIdleSilenceMs(environment.topology(), stripe) : 0)) {
+            >= Math.max(MirrorSettings.getMinUpdateIntervalMs(environment.topology()), getSizeDelayMs())) {
       notifyReaders();
     }
   }
@@ -307,13 +340,14 @@ final class GroupMirror {
       readerExpiryMs = context.getNowMs() + context.scaleTimeoutMs(READER_TIMEOUT_MS);
     }
     readerDelays.recordResponse(waiter.nodeName(), context.getNowMs());
-    Delivery delivery = new Delivery(waiter.partIndex(), request.maxBytes());
+    Delivery delivery = new Delivery(request.shardId(), request.maxBytes());
     long sequence = freshLane.fillDelivery(waiter.sequence(), delivery);
     Checkpoint checkpoint = poller.getCheckpoint();
     FreshResponse response =
         new FreshResponse(
             new Cursor(sessionId, sequence, updateCount),
             delivery.getRuns(),
+            delivery.getRemoteParts(),
             encoder.encodeCoverage(known, request.baseId()),
             freshLane.getPending(sequence),
             checkpoint == null ? null : checkpoint.timeMs(),

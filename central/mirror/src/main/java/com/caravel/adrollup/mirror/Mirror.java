@@ -1,5 +1,8 @@
 package com.caravel.adrollup.mirror;
 
+import java.util.ArrayList;
+import com.caravel.adrollup.mirror.WorkerProtocol.PartsResponse;
+import com.caravel.adrollup.mirror.WorkerProtocol.ReadPartsRequest;
 import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
@@ -22,7 +25,9 @@ public final class Mirror {
   private final NodeEnvironment environment;
   private final LogClient client;
   private final DiskRegistry disks;
-  private final Map<String, GroupMirror> mirrorsByStripe = new TreeMap<>();
+  private final ChunkLoader loader;
+  private final MirrorWorker worker;
+  private final Map<String, GroupMirror> mirrorsByGroup = new TreeMap<>();
   private final Map<String, MirrorStatus.Traffic> closedTrafficByGroup = new TreeMap<>();
   private final NodeHealth health = new NodeHealth();
   private final ContactTracker contacts = new ContactTracker();
@@ -33,11 +38,14 @@ public final class Mirror {
     this.environment = environment;
     client = new LogClient(environment.rpc());
     disks = new DiskRegistry(environment);
+    loader = new ChunkLoader(environment, client);
+    worker = new MirrorWorker(environment, loader, health, this::computeShare);
   }
 
   /** Starts serving replicas. Call it once, on any thread. */
   public void start() {
     disks.start();
+    worker.start();
     new StandbyConnections(environment).start();
     Rpc rpc = environment.rpc();
     environment
@@ -46,16 +54,17 @@ public final class Mirror {
     rpc.register(
         MirrorProtocol.READ_FRESH,
         (caller, request) ->
-            openMirror(request.body().stripe()).readFresh(caller.nodeName(), request.body()));
+            openMirror(request.body().group()).readFresh(caller.nodeName(), request.body()));
     rpc.register(
         MirrorProtocol.READ_BACKLOG,
         (caller, request) ->
-            openMirror(request.body().stripe()).readBacklog(caller.nodeName(), request.body()));
+            openMirror(request.body().group()).readBacklog(caller.nodeName(), request.body()));
+    rpc.register(WorkerProtocol.FORWARD_PARTS, (_, request) -> forwardParts(request.body()));
     rpc.register(
         MirrorProtocol.PROBE,
         (_, request) ->
             CompletableFuture.completedFuture(
-                Message.of(openMirror(request.body().stripe()).answerProbe(request.body()))));
+                Message.of(openMirror(request.body().group()).answerProbe(request.body()))));
   }
 
   public DiskRegistry getDiskRegistry() {
@@ -72,9 +81,28 @@ public final class Mirror {
     return status;
   }
 
-  private GroupMirror openMirror(Stripe stripe) {
-    String groupName = stripe.group();
-    GroupMirror mirror = mirrorsByStripe.get(stripe.getName());
+  /** Returns the bytes that this node has fetched as a worker of other mirrors. Thread-safe. */
+  public long getWorkerFetchedBytes() {
+    return worker.getFetchedBytes();
+  }
+
+  private CompletableFuture<Message<PartsResponse>> forwardParts(ReadPartsRequest request) {
+    long sessionId = request.parts().sessionId();
+    return mirrorsByGroup.values().stream()
+        .filter(mirror -> mirror.getSessionId() == sessionId)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                ServiceException.unavailable(
+                    "unknown_session",
+                    "node=%s has no mirror with sessionId=%d"
+                        .formatted(environment.nodeName(), sessionId),
+                    0))
+        .forwardParts(request);
+  }
+
+  private GroupMirror openMirror(String groupName) {
+    GroupMirror mirror = mirrorsByGroup.get(groupName);
     if (mirror == null) {
       SiteGroup group = environment.topology().findGroup(groupName);
       if (group == null) {
@@ -84,9 +112,9 @@ public final class Mirror {
             "group=%s is not in topology version=%d"
                 .formatted(groupName, environment.topology().version()));
       }
-      mirror = new GroupMirror(environment, client, disks, health, group, stripe);
-      mirrorsByStripe.put(stripe.getName(), mirror);
-      maintainMirror(mirror);
+      mirror = new GroupMirror(environment, client, loader, disks, health, group);
+      mirrorsByGroup.put(groupName, mirror);
+      mirror.runMaintenance(computeShare(mirror));
       scheduleMaintenance();
     }
     mirror.recordRequest();
@@ -94,7 +122,7 @@ public final class Mirror {
   }
 
   private void scheduleMaintenance() {
-    if (!maintenanceScheduled && !mirrorsByStripe.isEmpty()) {
+    if (!maintenanceScheduled && !mirrorsByGroup.isEmpty()) {
       maintenanceScheduled = true;
       environment
           .loop()
@@ -106,22 +134,22 @@ public final class Mirror {
     maintenanceScheduled = false;
     closeMirrors(GroupMirror::isUnused);
     Map<String, MirrorStatus.Traffic> trafficByGroup = new TreeMap<>(closedTrafficByGroup);
-    mirrorsByStripe.forEach(
+    mirrorsByGroup.forEach(
         (_, mirror) -> {
-          maintainMirror(mirror);
+          mirror.runMaintenance(computeShare(mirror));
           trafficByGroup.merge(
               mirror.getGroupName(), mirror.getTraffic(), MirrorStatus.Traffic::plus);
         });
     status =
         new MirrorStatus(
-            mirrorsByStripe.values().stream().map(GroupMirror::createStatus).toList(),
+            mirrorsByGroup.values().stream().map(GroupMirror::createStatus).toList(),
             Collections.unmodifiableMap(trafficByGroup),
-            contacts.updateContacts(environment.topology(), mirrorsByStripe.values()));
+            contacts.updateContacts(environment.topology(), mirrorsByGroup.values()));
     scheduleMaintenance();
   }
 
   private void closeMirrors(Predicate<GroupMirror> condition) {
-    for (var entries = mirrorsByStripe.entrySet().iterator(); entries.hasNext(); ) {
+    for (var entries = mirrorsByGroup.entrySet().iterator(); entries.hasNext(); ) {
       var entry = entries.next();
       if (condition.test(entry.getValue())) {
         closedTrafficByGroup.merge(
@@ -134,16 +162,10 @@ public final class Mirror {
     }
   }
 
-  private void maintainMirror(GroupMirror mirror) {
-    mirror.runMaintenance(
-        getCapacityBytes(mirror, GroupMirror::usesFreshCache),
-        getCapacityBytes(mirror, GroupMirror::usesBacklogCache));
-  }
-
-  /** Divides one lane's half of the cache among mirror and the others that use that lane. */
-  private long getCapacityBytes(GroupMirror mirror, Predicate<GroupMirror> usesLane) {
-    return MirrorSettings.getCacheBytes(environment.settings())
-        / 2
-        / mirrorsByStripe.values().stream().filter(usesLane.or(mirror::equals)).count();
+  private CacheShare computeShare(CacheShare.User user) {
+    List<CacheShare.User> users = new ArrayList<>(mirrorsByGroup.values());
+    users.addAll(worker.listCacheUsers());
+    return CacheShare.computeShare(
+        MirrorSettings.getCacheBytes(environment.settings()), user, users);
   }
 }

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.mirror;
 
+import java.util.HashMap;
+import java.util.Map;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.dynatrace.hash4j.hashing.Hasher64;
@@ -14,9 +16,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Assigns stripes to central nodes as a function of the topology, so that all replicas agree
- * without a message. Each stripe in turn selects, by rendezvous hashing, among the nodes with the
- * fewest. Consecutive stripes, and the consecutive candidates of one stripe, are in different
+ * Assigns site groups to central nodes as a function of the topology, so that all replicas agree
+ * without a message. Each group in turn selects, by rendezvous hashing, among the nodes with the
+ * fewest. Consecutive groups, and the consecutive candidates of one group, are in different
  * zones, so the loss of a zone costs a third of the mirrors one change each.
  */
 public final class MirrorAssignment {
@@ -48,52 +50,69 @@ public final class MirrorAssignment {
   private MirrorAssignment() {}
 
   /**
-   * Returns the mirrors that replicaName tries for stripe, best first. The list includes
+   * Returns the mirrors that replicaName tries for groupName, best first. The list includes
    * replicaName, so a replica never depends on the survival of particular other nodes.
    */
-  public static List<String> rankCandidates(Topology topology, Stripe stripe, String replicaName) {
-    List<Candidate> remaining =
-        new ArrayList<>(
-            topology.getActiveShards().stream()
-                .flatMap(shard -> shard.replicas().stream())
-                .map(
-                    name ->
-                        new Candidate(
-                            name, topology.getNode(name).zone(), HASHER.hashCharsToLong(name)))
-                .toList());
-    Candidate assigned = findAssigned(topology, stripe, remaining).orElse(null);
-    Comparator<Candidate> order =
-        Comparator.comparing((Candidate candidate) -> !candidate.equals(assigned))
-            .thenComparing(createOrder(stripe));
-    ZoneRotation rotation = new ZoneRotation();
-    List<String> nodeNames = new ArrayList<>();
-    while (!remaining.isEmpty() && nodeNames.size() < CANDIDATE_COUNT) {
-      nodeNames.add(rotation.takeNext(remaining, order).nodeName());
-    }
+  public static List<String> rankCandidates(
+      Topology topology, String groupName, String replicaName) {
+    List<Candidate> candidates = listCandidates(topology);
+    Candidate assigned = assignMirrors(topology, candidates).get(groupName);
+    List<String> nodeNames =
+        selectNodes(
+            candidates,
+            Comparator.comparing((Candidate candidate) -> !candidate.equals(assigned))
+                .thenComparing(createOrder(groupName)),
+            CANDIDATE_COUNT);
     return Stream.concat(nodeNames.stream(), Stream.of(replicaName)).distinct().toList();
   }
 
-  private static Optional<Candidate> findAssigned(
-      Topology topology, Stripe stripe, List<Candidate> candidates) {
+  /** Returns up to count workers for groupName, best first. The groups' own mirrors come last. */
+  static List<String> rankWorkers(Topology topology, String groupName, int count) {
+    List<Candidate> candidates = listCandidates(topology);
+    Set<Candidate> mirrors = Set.copyOf(assignMirrors(topology, candidates).values());
+    return selectNodes(
+        candidates,
+        Comparator.comparing((Candidate candidate) -> mirrors.contains(candidate))
+            .thenComparing(createOrder(groupName)),
+        count);
+  }
+
+  private static List<Candidate> listCandidates(Topology topology) {
+    return topology.getActiveShards().stream()
+        .flatMap(shard -> shard.replicas().stream())
+        .map(name -> new Candidate(name, topology.getNode(name).zone(), HASHER.hashCharsToLong(name)))
+        .toList();
+  }
+
+  private static List<String> selectNodes(
+      List<Candidate> candidates, Comparator<Candidate> order, int count) {
+    List<Candidate> remaining = new ArrayList<>(candidates);
+    ZoneRotation rotation = new ZoneRotation();
+    List<String> nodeNames = new ArrayList<>();
+    while (!remaining.isEmpty() && nodeNames.size() < count) {
+      nodeNames.add(rotation.takeNext(remaining, order).nodeName());
+    }
+    return nodeNames;
+  }
+
+  /** Returns the preferred mirror of each group, by its name. */
+  private static Map<String, Candidate> assignMirrors(
+      Topology topology, List<Candidate> candidates) {
+    Map<String, Candidate> mirrorsByGroup = new HashMap<>();
     List<Candidate> leastLoaded = new ArrayList<>();
     ZoneRotation rotation = new ZoneRotation();
     for (SiteGroup group : topology.groups()) {
-      for (Stripe other : Stripe.listStripes(topology, group)) {
-        if (leastLoaded.isEmpty()) {
-          leastLoaded.addAll(candidates);
-        }
-        Candidate assigned = rotation.takeNext(leastLoaded, createOrder(other));
-        if (other.equals(stripe)) {
-          return Optional.of(assigned);
-        }
+      if (leastLoaded.isEmpty()) {
+        leastLoaded.addAll(candidates);
       }
+      mirrorsByGroup.put(group.name(), rotation.takeNext(leastLoaded, createOrder(group.name())));
     }
-    return Optional.empty();
+    return mirrorsByGroup;
   }
 
-  private static Comparator<Candidate> createOrder(Stripe stripe) {
-    long stripeHash = HASHER.hashCharsToLong(stripe.getName());
+  private static Comparator<Candidate> createOrder(String groupName) {
+    long groupHash = HASHER.hashCharsToLong(groupName);
     return Comparator.comparingLong(
-        candidate -> HASHER.hashLongLongToLong(stripeHash, candidate.hash()));
+        candidate -> HASHER.hashLongLongToLong(groupHash, candidate.hash()));
   }
 }

@@ -7,6 +7,8 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 record MirrorContext(
     NodeEnvironment environment,
     LogClient client,
+    ChunkLoader loader,
+    WorkerSelector workers,
     InventoryPoller poller,
     ChunkIndex index,
     Routing routing) {

@@ -56,14 +56,16 @@ public final class MirrorProtocol {
   /**
    * Reads the rows of one shard.
    *
-   * @param maxBytes the payload limit, which the last chunk may exceed; 0 asks for no batches
+   * @param maxBytes the limit on the payload and the remote parts, which the last chunk may exceed; 0 asks for no batches
    */
   public record FreshRequest(
-      Stripe stripe, int shardId, Cursor cursor, long baseId, int maxBytes) {}
+      String group, int shardId, Cursor cursor, long baseId, int maxBytes) {}
 
   /**
    * New batches and the mirror's view of the group.
    *
+   * @param runs the payload's batches
+   * @param remoteParts further batches, which the reader gets from workers
    * @param known the batches that the group's nodes store or have released
    * @param pending the batches that later responses will deliver, so the reader need not ask
    * @param checkpointTimeMs the time of the newest checkpoint, or null if there is none
@@ -78,6 +80,7 @@ public final class MirrorProtocol {
   public record FreshResponse(
       Cursor cursor,
       List<BatchRun> runs,
+      List<RemoteParts> remoteParts,
       CoverageDelta known,
       Coverage pending,
       @Nullable Long checkpointTimeMs,
@@ -92,24 +95,27 @@ public final class MirrorProtocol {
 
   /**
    * Names everything that the caller lacks, so that the mirror keeps what it fetches for others.
+   *
+   * @param outstanding the further batches that the caller is reading from workers
    */
-  public record BacklogRequest(Stripe stripe, int shardId, Coverage missing, int maxBytes) {}
+  public record BacklogRequest(String group, int shardId, Coverage missing, Coverage outstanding, int maxBytes) {}
 
   /**
    * Answers a {@link BacklogRequest}.
    *
    * @param runs the payload's batches: none after a timeout, and possibly some that were not
    *     missing
+   * @param remoteParts as in {@link FreshResponse}
    * @param unavailable the missing batches that no answering site node stores
    */
-  public record BacklogResponse(List<BatchRun> runs, Coverage unavailable) {}
+  public record BacklogResponse(List<BatchRun> runs, List<RemoteParts> remoteParts, Coverage unavailable) {}
 
   /**
-   * Names the stripe to probe.
+   * Names the group to probe.
    *
    * @param releaseRequested whether the candidate must release batches, because the mirror cannot
    */
-  public record ProbeRequest(Stripe stripe, boolean releaseRequested) {}
+  public record ProbeRequest(String group, boolean releaseRequested) {}
 
   /**
    * The candidate's current access to the group.

@@ -26,18 +26,22 @@ public final class MirrorSettings {
           "600ms",
           "Round trip to a site, queueing included, above which a mirror slows the backlog down.");
 
-  public static final Setting<Integer> STRIPE_MIN_SHARDS =
+  public static final Setting<Integer> WORKER_MIN_SHARDS =
       Setting.ofInt(
           "mirror_stripe_min_shards",
           4,
-          "Number of shards from which each site node's batches have their own mirror.");
+          "Number of shards from which a busy mirror lets other nodes fetch and split batches.");
+  public static final Setting<Long> RATE_PER_CORE =
+      Setting.ofBytes(
+          "mirror_rate_per_core",
+          "4MiB",
+          "Site log that a central node fetches and splits per second and core before other nodes help.");
 
   public static final List<Setting<?>> ALL =
-      List.of(STRIPE_MIN_SHARDS, POLL_INTERVAL, CACHE_SIZE, MAX_ROUND_TRIP);
+      List.of(WORKER_MIN_SHARDS, RATE_PER_CORE, POLL_INTERVAL, CACHE_SIZE, MAX_ROUND_TRIP);
 
   private static final long MIN_POLL_INTERVAL_MS = 10;
   private static final int MAX_IDLE_POLL_FACTOR = 5;
-  private static final int SILENT_IDLE_POLL_COUNT = 3;
   private static final int MIN_POLLS_PER_MAX_LAG = 8;
   private static final long MIN_TIMEOUT_UNIT_MS = 250;
   private static final long MAX_UPDATE_INTERVAL_MS = 1_000;
@@ -60,20 +64,15 @@ public final class MirrorSettings {
   }
 
   /** Returns the longest time for which a live mirror leaves a read unanswered. */
-  public static long getMaxResponseDelayMs(Topology topology, Stripe stripe, boolean groupIdle) {
+  public static long getMaxResponseDelayMs(Topology topology, boolean groupIdle) {
     return getHeartbeatIntervalMs(topology)
         + (groupIdle
-            ? getIdlePollIntervalMs(topology) + getIdleSilenceMs(topology, stripe)
+            ? getIdlePollIntervalMs(topology)
             : getPollIntervalMs(topology));
   }
 
-  /**
-   * Returns how long the mirror of an idle stripe withholds checkpoints, which stripe 0 supplies.
-   */
-  static long getIdleSilenceMs(Topology topology, Stripe stripe) {
-    return stripe.index() == 0
-        ? 0
-        : SILENT_IDLE_POLL_COUNT * getIdlePollIntervalMs(topology) + getPollIntervalMs(topology);
+  static boolean allowsWorkers(Topology topology) {
+    return topology.getActiveShards().size() >= topology.settings().get(WORKER_MIN_SHARDS);
   }
 
   /** Returns the poll interval for a group without recent writes. */

@@ -33,6 +33,7 @@ public record MirrorStatus(
    * @param serving whether replicas read from this mirror, as opposed to only probing it
    * @param problem why checkpoints or batches cannot be obtained, or null
    * @param unreleasedBytes the largest size of unreleased batches on one of the group's nodes
+   * @param workerCount the other nodes that have recently fetched and split batches for it
    */
   public record Group(
       String group,
@@ -43,7 +44,8 @@ public record MirrorStatus(
       long roundTripMs,
       long cachedBytes,
       long backlogWindowBytes,
-      long unreleasedBytes) {}
+      long unreleasedBytes,
+      int workerCount) {}
 
   /** The bytes of log records that were fetched over the link, by lane. */
   public record Traffic(long freshBytes, long backlogBytes) {

@@ -21,15 +21,18 @@ final class RecentBatches {
     return candidates.difference(oldBatches);
   }
 
-  /** Learns from records, which are consecutive and were fetched at wallTimeMs. */
-  void recordAges(StreamId stream, List<LogRecord> records, long wallTimeMs) {
-    records.reversed().stream()
+  /** Returns the offset after the last of records that is old at wallTimeMs, or 0. */
+  static long findRecentOffset(List<LogRecord> records, long wallTimeMs) {
+    return records.reversed().stream()
         .filter(record -> wallTimeMs - record.getAppendTimeMs() > MAX_AGE_MS)
+        .mapToLong(record -> record.getOffset() + 1)
         .findFirst()
-        .ifPresent(
-            record ->
-                oldBatches =
-                    oldBatches.union(new BatchRun(stream, 0, record.getOffset() + 1).toCoverage()));
+        .orElse(0);
+  }
+
+  /** Records that the batches of stream before recentOffset are old. */
+  void recordAges(StreamId stream, long recentOffset) {
+    oldBatches = oldBatches.union(new BatchRun(stream, 0, recentOffset).toCoverage());
   }
 
   void clear() {

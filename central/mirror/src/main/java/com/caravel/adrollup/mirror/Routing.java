@@ -28,15 +28,23 @@ final class Routing {
     return shardRanges.size();
   }
 
-  int getPartIndex(int shardId) {
-    int partIndex = Collections.binarySearch(shardIds, shardId);
-    if (partIndex < 0) {
+  boolean hasShard(int shardId) {
+    return Collections.binarySearch(shardIds, shardId) >= 0;
+  }
+
+  /** Throws {@code unknown_shard} unless this routing {@link #hasShard}. */
+  void checkShard(int shardId) {
+    if (!hasShard(shardId)) {
       throw ServiceException.unavailable(
           "unknown_shard",
           "shardId=%d is not among the folding shards %s".formatted(shardId, shardIds),
           0);
     }
-    return partIndex;
+  }
+
+  /** Returns the index of a shard that this routing has. */
+  int getPartIndex(int shardId) {
+    return Collections.binarySearch(shardIds, shardId);
   }
 
   /** Returns the joined rows of batches for each part index. */

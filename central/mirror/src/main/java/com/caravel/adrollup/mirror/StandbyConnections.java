@@ -46,10 +46,7 @@ final class StandbyConnections {
 
   private boolean isCandidate(Topology topology, SiteGroup group) {
     String nodeName = environment.nodeName();
-    return Stripe.listStripes(topology, group).stream()
-        .anyMatch(
-            stripe ->
-                MirrorAssignment.rankCandidates(topology, stripe, nodeName).indexOf(nodeName)
-                    < CANDIDATE_COUNT);
+    return MirrorAssignment.rankCandidates(topology, group.name(), nodeName).indexOf(nodeName)
+ < CANDIDATE_COUNT;
   }
 }

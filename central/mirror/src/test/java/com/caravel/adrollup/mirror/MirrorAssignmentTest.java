@@ -1,5 +1,6 @@
 package com.caravel.adrollup.mirror;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.settings.Settings;
@@ -15,42 +16,42 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class MirrorAssignmentTest {
   @ParameterizedTest
-  @CsvSource({"1, 3, 2", "2, 6, 1", "4, 12, 2", "8, 18, 1"})
-  void spreadsStripesEvenly(int shardCount, int expectedMirrorCount, int maxStripeCount) {
+  @CsvSource({"1, 3, 2", "2, 6, 1", "8, 6, 1"})
+  void spreadsGroupsEvenly(int shardCount, int expectedMirrorCount, int maxGroupCount) {
     Topology topology =
         Simulation.createTopology(
             List.of("a", "b", "c", "d", "e", "f"), shardCount, Settings.DEFAULTS);
-    Map<String, Integer> stripeCountsByNode = new TreeMap<>();
+    Map<String, Integer> groupCountsByNode = new TreeMap<>();
     for (SiteGroup group : topology.groups()) {
-      for (Stripe stripe : Stripe.listStripes(topology, group)) {
-        List<String> candidates = MirrorAssignment.rankCandidates(topology, stripe, "central-2");
-        assertThat(candidates).contains("central-2").doesNotHaveDuplicates();
-        assertThat(MirrorAssignment.rankCandidates(topology, stripe, "central-1").subList(0, 3))
-            .isEqualTo(candidates.subList(0, 3));
-        stripeCountsByNode.merge(candidates.getFirst(), 1, Integer::sum);
-      }
+      List<String> candidates = MirrorAssignment.rankCandidates(topology, group.name(), "central-2");
+      assertThat(candidates).contains("central-2").doesNotHaveDuplicates();
+      assertThat(MirrorAssignment.rankCandidates(topology, group.name(), "central-1").subList(0, 3))
+          .isEqualTo(candidates.subList(0, 3));
+      groupCountsByNode.merge(candidates.getFirst(), 1, Integer::sum);
     }
-    assertThat(stripeCountsByNode.values())
+    assertThat(groupCountsByNode.values())
         .hasSize(expectedMirrorCount)
-        .allMatch(count -> count <= maxStripeCount);
+        .allMatch(count -> count <= maxGroupCount);
   }
 
   @Test
-  void spreadsAGroupsMirrorsAndEachStripesSuccessorsOverTheZones() {
+  void spreadsMirrorsSuccessorsAndWorkersOverTheZones() {
     List<String> zones = List.of("x", "y", "z");
     Topology topology =
-        Simulation.createZonedTopology(List.of("a", "b", "c", "d"), 16, Settings.DEFAULTS, zones);
+        Simulation.createZonedTopology(List.of("a", "b", "c"), 16, Settings.DEFAULTS, zones);
+    List<String> mirrors = new ArrayList<>();
     for (SiteGroup group : topology.groups()) {
-      List<List<String>> zonesByStripe =
-          Stripe.listStripes(topology, group).stream()
-              .map(
-                  stripe ->
-                      MirrorAssignment.rankCandidates(topology, stripe, "central-1").stream()
-                          .map(name -> topology.getNode(name).zone())
-                          .toList())
-              .toList();
-      assertThat(zonesByStripe.stream().map(List::getFirst)).hasSameElementsAs(zones);
-      assertThat(zonesByStripe).allMatch(ranked -> ranked.subList(0, 3).containsAll(zones));
+      List<String> candidates = MirrorAssignment.rankCandidates(topology, group.name(), "central-1");
+      mirrors.add(candidates.getFirst());
+      assertThat(listZones(topology, candidates.subList(0, 3))).hasSameElementsAs(zones);
+      assertThat(listZones(topology, MirrorAssignment.rankWorkers(topology, group.name(), 3)))
+          .hasSameElementsAs(zones);
     }
+    assertThat(listZones(topology, mirrors)).hasSameElementsAs(zones);
+    assertThat(MirrorAssignment.rankWorkers(topology, "a", 45)).doesNotContainAnyElementsOf(mirrors);
+  }
+
+  private static List<String> listZones(Topology topology, List<String> nodeNames) {
+    return nodeNames.stream().map(name -> topology.getNode(name).zone()).toList();
   }
 }

@@ -35,7 +35,7 @@ final class RecordSplitterTest {
     batches.get(CORRUPT_OFFSET).put(20, (byte) ~batches.get(CORRUPT_OFFSET).get(20));
     Routing routing = new Routing(topology);
 
-    Chunk chunk =
+    Chunk.Local chunk =
         Chunk.create(
             STREAM,
             IntStream.range(0, BATCH_COUNT)

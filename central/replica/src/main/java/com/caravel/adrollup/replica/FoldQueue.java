@@ -2,7 +2,6 @@ package com.caravel.adrollup.replica;
 
 import com.caravel.adrollup.mirror.BatchFrame;
 import com.caravel.adrollup.mirror.BatchRun;
-import com.caravel.adrollup.mirror.Stripe;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.CorruptBatchException;
 import com.caravel.adrollup.model.batch.EventBatch;
@@ -85,10 +84,8 @@ final class FoldQueue {
   private final int maxQueuedBytes;
   private final LaneQueue freshQueue;
   private final LaneQueue backlogQueue;
-  private final Map<Stripe, Long> backlogSizesByStripe = new HashMap<>();
+  private final Map<String, Long> backlogSizesByGroup = new HashMap<>();
   private final DecodingSpeed decodingSpeed = new DecodingSpeed();
-  private long topologyVersion = -1;
-  private int stripeCount;
   private Coverage queued = Coverage.EMPTY;
   private Coverage deferred = Coverage.EMPTY;
   private Set<Long> damagedDays = Set.of();
@@ -114,16 +111,9 @@ final class FoldQueue {
 
   /** Returns the payload size that one request on lane may ask for; 0 if its queue is full. */
   int getRequestBytes(Lane lane) {
-    Topology topology = context.environment().topology();
-    if (topology.version() != topologyVersion) {
-      topologyVersion = topology.version();
-      stripeCount =
-          topology.groups().stream()
-              .mapToInt(group -> Stripe.listStripes(topology, group).size())
-              .sum();
-    }
+    int groupCount = context.environment().topology().groups().size();
     return getQueue(lane).queuedBytes < maxQueuedBytes
-        ? maxQueuedBytes / Math.max(MIN_REQUESTS_PER_QUEUE, stripeCount)
+        ? maxQueuedBytes / Math.max(MIN_REQUESTS_PER_QUEUE, groupCount)
         : 0;
   }
 
@@ -131,20 +121,20 @@ final class FoldQueue {
     return decodingSpeed;
   }
 
-  /** Records that batchCount batches of stripe are still to be requested. */
-  void setBacklogSize(Stripe stripe, long batchCount) {
-    backlogSizesByStripe.compute(stripe, (_, _) -> batchCount == 0 ? null : batchCount);
+  /** Records that batchCount batches of groupName are still to be requested. */
+  void setBacklogSize(String groupName, long batchCount) {
+    backlogSizesByGroup.compute(groupName, (_, _) -> batchCount == 0 ? null : batchCount);
   }
 
   /**
-   * Returns {@link #getRequestBytes} of the backlog lane, in proportion to the backlog of stripe.
-   * With equal shares, the largest site's mirrors would do all of the work at the end of a replay,
+   * Returns {@link #getRequestBytes} of the backlog lane, in proportion to the backlog of groupName.
+   * With equal shares, the largest site's mirror would do all of the work at the end of a replay,
    * and each memtable would hold a different hour of each site.
    */
-  int getBacklogRequestBytes(Stripe stripe) {
+  int getBacklogRequestBytes(String groupName) {
     double share =
-        (double) backlogSizesByStripe.getOrDefault(stripe, 0L)
-            / backlogSizesByStripe.values().stream().reduce(1L, Math::max);
+        (double) backlogSizesByGroup.getOrDefault(groupName, 0L)
+            / backlogSizesByGroup.values().stream().reduce(1L, Math::max);
     return (int) (getRequestBytes(Lane.BACKLOG) * Math.max(MIN_BACKLOG_SHARE, share));
   }
 

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.replica;
 
-import com.caravel.adrollup.mirror.Stripe;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import java.util.Collection;
@@ -14,7 +13,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one site group's batches and checkpoints from the mirrors of its stripes. Event loop only.
+ * A replica's reading of one site group, and why that group's watermark is held. Event loop only.
  */
 final class GroupSubscription {
 
@@ -24,13 +23,11 @@ final class GroupSubscription {
   private final ReplicaContext context;
   private final SiteGroup group;
   private final FoldQueue foldQueue;
-  private final WatermarkTracker watermarks;
-  private final AntiEntropy antiEntropy;
 
   private final HandoffReader handoff;
   private final Collection<PeerMonitor> peers;
   private final DrainEstimator drainEstimator = new DrainEstimator();
-  private List<StripeReader> readers = List.of();
+  private final MirrorReader reader;
 
   GroupSubscription(
       ReplicaContext context,
@@ -45,8 +42,7 @@ final class GroupSubscription {
     this.context = context;
     this.group = group;
     this.foldQueue = foldQueue;
-    this.watermarks = watermarks;
-    this.antiEntropy = antiEntropy;
+    reader = new MirrorReader(context, group, foldQueue, watermarks, antiEntropy, handoff);
   }
 
   /** Starts and closes subscriptions, so that there is one for each group of the topology. */
@@ -59,17 +55,21 @@ final class GroupSubscription {
     Set<String> removedNames = new TreeSet<>(subscriptionsByGroup.keySet());
     for (SiteGroup group : groups) {
       removedNames.remove(group.name());
-      subscriptionsByGroup.computeIfAbsent(group.name(), _ -> factory.apply(group)).updateReaders();
+      if (!subscriptionsByGroup.containsKey(group.name())) {
+        GroupSubscription subscription = factory.apply(group);
+        subscriptionsByGroup.put(group.name(), subscription);
+        subscription.reader.start();
+      }
     }
     removedNames.forEach(name -> Objects.requireNonNull(subscriptionsByGroup.remove(name)).close());
   }
 
   void close() {
-    readers.forEach(StripeReader::close);
+    reader.close();
   }
 
   void runMaintenance() {
-    readers.forEach(StripeReader::runMaintenance);
+    reader.runMaintenance();
   }
 
   /**
@@ -78,23 +78,23 @@ final class GroupSubscription {
   boolean hasFreshWatermark() {
     Long watermarkMs = getWatermarkMs();
     return watermarkMs != null
-        && readers.stream().anyMatch(reader -> watermarkMs >= reader.getFirstCheckpointMs());
+        && watermarkMs >= reader.getFirstCheckpointMs();
   }
 
-  /** Returns the last time at which every mirror could obtain checkpoints and batches. */
+  /** Returns the last time at which the mirror could obtain checkpoints and batches. */
   long getLastHealthyMs() {
-    return readers.stream().mapToLong(StripeReader::getLastHealthyMs).min().orElseThrow();
+    return reader.getLastHealthyMs();
   }
 
   /** Returns the last time at which the backlog lane delivered a batch or waited for the fold. */
   long getBacklogProgressMs() {
-    return readers.stream().mapToLong(StripeReader::getBacklogProgressMs).max().orElseThrow();
+    return reader.getBacklogProgressMs();
   }
 
   ReplicaStatus.Group createStatus() {
-    long backlogBatchCount = readers.stream().mapToLong(StripeReader::countBacklogBatches).sum();
+    long backlogBatchCount = reader.countBacklogBatches();
     Coverage unavailable =
-        readers.stream().map(StripeReader::getUnavailable).reduce(Coverage.EMPTY, Coverage::union);
+        reader.getUnavailable();
     Coverage absent =
         peers.stream()
             .filter(PeerMonitor::isReachable)
@@ -108,7 +108,7 @@ final class GroupSubscription {
     return new ReplicaStatus.Group(
         group.name(),
         group.site(),
-        describeMirrors(),
+        reader.getMirror(),
         getWatermarkMs(),
         context.store().getCoverage().filterByGroup(group.name()).getBatchCount(),
         backlogBatchCount,
@@ -134,10 +134,8 @@ final class GroupSubscription {
   }
 
   private @Nullable String describeHold(long backlogBatchCount) {
-    for (StripeReader reader : readers) {
-      if (reader.getProblem() != null) {
-        return reader.getProblem();
-      }
+    if (reader.getProblem() != null) {
+      return reader.getProblem();
     }
     Coverage undecodable = foldQueue.getUndecodable().filterByGroup(group.name());
     if (!undecodable.isEmpty()) {
@@ -155,7 +153,7 @@ final class GroupSubscription {
     }
     Long watermarkMs = getWatermarkMs();
     long lastCheckpointMs =
-        readers.stream().mapToLong(StripeReader::getLastCheckpointMs).max().orElseThrow();
+        reader.getLastCheckpointMs();
     boolean lagging =
         watermarkMs == null
             || lastCheckpointMs - watermarkMs > context.scaleTimeoutMs(NORMAL_LAG_MS);
@@ -166,27 +164,8 @@ final class GroupSubscription {
                 backlogBatchCount,
                 handoff.isActive()
                     ? "peer " + handoff.getSourceName()
-                    : "mirror " + describeMirrors())
+                    : "mirror " + reader.getMirror())
         : null;
-  }
-
-  private void updateReaders() {
-    List<Stripe> stripes = Stripe.listStripes(context.environment().topology(), group);
-    if (!readers.stream().map(StripeReader::getStripe).toList().equals(stripes)) {
-      close();
-      readers =
-          stripes.stream()
-              .map(
-                  stripe ->
-                      new StripeReader(
-                          context, group, stripe, foldQueue, watermarks, antiEntropy, handoff))
-              .toList();
-      readers.forEach(StripeReader::start);
-    }
-  }
-
-  private String describeMirrors() {
-    return readers.stream().map(StripeReader::getMirror).collect(Collectors.joining(","));
   }
 
   private @Nullable Long getWatermarkMs() {

@@ -5,7 +5,6 @@ import com.caravel.adrollup.mirror.MirrorAssignment;
 import com.caravel.adrollup.mirror.MirrorProtocol;
 import com.caravel.adrollup.mirror.MirrorProtocol.ProbeRequest;
 import com.caravel.adrollup.mirror.MirrorProtocol.ProbeResponse;
-import com.caravel.adrollup.mirror.Stripe;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.Futures;
@@ -19,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Chooses a replica's mirror for one stripe: the best-ranked candidate among those with the best
+ * Chooses a replica's mirror for one site group: the best-ranked candidate among those with the best
  * access to the site, and of those, one that is neither slow nor stale. All replicas apply this
  * rule, so they converge on one mirror. Event loop only.
  */
@@ -56,7 +55,7 @@ final class MirrorSelector {
           .thenComparing(access -> !access.degraded());
 
   private final ReplicaContext context;
-  private final Stripe stripe;
+  private final String groupName;
   private List<String> candidates = List.of();
   private long topologyVersion;
   private String mirror = "";
@@ -68,9 +67,9 @@ final class MirrorSelector {
   private long lastConnectedMs;
   private boolean wasDegraded;
 
-  MirrorSelector(ReplicaContext context, Stripe stripe) {
+  MirrorSelector(ReplicaContext context, String groupName) {
     this.context = context;
-    this.stripe = stripe;
+    this.groupName = groupName;
     lastConnectedMs = context.getNowMs();
     updateCandidates();
   }
@@ -131,7 +130,7 @@ final class MirrorSelector {
     List<Shard> shards = context.environment().topology().getActiveShards();
     long step =
         context.environment().clock().getWallTimeMs() / context.scaleTimeoutMs(SEARCH_STEP_MS);
-    Shard shard = shards.get(Math.floorMod(step + stripe.index(), shards.size()));
+    Shard shard = shards.get(Math.floorMod(step, shards.size()));
     return Stream.concat(Stream.of(proposedMirror), shard.replicas().stream());
   }
 
@@ -159,7 +158,7 @@ final class MirrorSelector {
             nodeName,
             Lane.CONTROL,
             MirrorProtocol.PROBE,
-            Message.of(new ProbeRequest(stripe, releaseRequested)),
+            Message.of(new ProbeRequest(groupName, releaseRequested)),
             PROBE_TIMEOUT_MS)
         .handle(
             (response, failure) ->
@@ -195,7 +194,7 @@ final class MirrorSelector {
     if (topology.version() != topologyVersion) {
       topologyVersion = topology.version();
       candidates =
-          MirrorAssignment.rankCandidates(topology, stripe, context.environment().nodeName());
+          MirrorAssignment.rankCandidates(topology, groupName, context.environment().nodeName());
       if (!candidates.contains(mirror)) {
         selectMirror(candidates.getFirst());
       } else if (!isActiveNode(proposedMirror)) {

@@ -33,7 +33,7 @@ class FanOutTest {
     assertThat(fixture.writeFor(10_000)).isLessThan(1_500);
 
     double responsesPerReplicaSecond = messageCount.get() / 2.0 / 24 / 10;
-    assertThat(responsesPerReplicaSecond).isBetween(1.5, 3 * 2.1);
+    assertThat(responsesPerReplicaSecond).isBetween(1.5, 2.1);
     fixture.awaitConvergence(3_000);
   }
 
@@ -45,7 +45,7 @@ class FanOutTest {
     fixture.simulation.runFor(1_000);
     fixture.awaitConvergence(10_000);
 
-    // The zone of the stream's mirror gets the batches from the site.
+    // The zone of the mirror gets the batches from the site.
     long crossZoneBytes = sumMirrorBytes(fixture).values().stream().reduce(0L, Long::sum);
     assertThat((double) (crossZoneBytes - startBytes) / fixture.getSavedBytes())
         .isBetween(1.9, 2.2);

@@ -105,7 +105,7 @@ class MirroringTest {
 
   /** Real timers fire late, which short pauses imitate. */
   @Test
-  void keepsIdleStripesSilentWhenTimersAreLate() {
+  void keepsIdleMirrorsQuietWhenTimersAreLate() {
     var fixture = new ReplicationFixture(2, 4, Settings.DEFAULTS);
     fixture.writeFor(500);
     fixture.simulation.runFor(20_000);
@@ -260,7 +260,7 @@ class MirroringTest {
   void pollsUnreachableSiteFromThreeLiveCandidatesOnly() {
     var fixture =
         new ReplicationFixture(
-            9, 3, Settings.DEFAULTS.with(MirrorSettings.STRIPE_MIN_SHARDS.key(), "100"));
+            9, 3, Settings.DEFAULTS);
     fixture.simulation.getMachine(fixture.getCandidate(1)).kill();
     fixture.setLinkCut(true);
     fixture.simulation.runFor(10_000);
@@ -275,7 +275,7 @@ class MirroringTest {
   void findsTheOnlyNodeThatReachesTheSite(int shardCount, int excludedRankCount) {
     var fixture =
         new ReplicationFixture(
-            10, shardCount, Settings.DEFAULTS.with(MirrorSettings.STRIPE_MIN_SHARDS.key(), "100"));
+            10, shardCount, Settings.DEFAULTS);
     List<String> excluded =
         IntStream.range(0, excludedRankCount).mapToObj(fixture::getCandidate).toList();
     String connected =

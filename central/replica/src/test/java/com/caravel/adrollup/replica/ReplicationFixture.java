@@ -8,7 +8,6 @@ import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.mirror.Mirror;
 import com.caravel.adrollup.mirror.MirrorAssignment;
 import com.caravel.adrollup.mirror.MirrorStatus;
-import com.caravel.adrollup.mirror.Stripe;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -121,6 +120,11 @@ final class ReplicationFixture {
     return Objects.requireNonNull(currentMirrorsByNode.get(nodeName)).getStatus();
   }
 
+  /** Returns the bytes that nodeName has fetched for the mirrors of other nodes. */
+  long getWorkerBytes(String nodeName) {
+    return Objects.requireNonNull(currentMirrorsByNode.get(nodeName)).getWorkerFetchedBytes();
+  }
+
   void setLinkCut(boolean cut) {
     simulation.getNetwork().setPartitioned(siteNodes, centralNodes, cut);
   }
@@ -149,7 +153,7 @@ final class ReplicationFixture {
   /** Returns the site's mirror candidate of the given rank. */
   String getCandidate(int rank) {
     return MirrorAssignment.rankCandidates(
-            simulation.getTopology(), new Stripe(SITE, 0, 1), centralNodes.getFirst())
+            simulation.getTopology(), SITE, centralNodes.getFirst())
         .get(rank);
   }
 

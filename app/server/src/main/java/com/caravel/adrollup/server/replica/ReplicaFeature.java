@@ -65,6 +65,7 @@ public final class ReplicaFeature implements Feature {
                 ReplicaMetrics.collectMetrics(
                     sink, replica.getStatus(), mirror.getStatus(), environment));
     node.getMetrics().addSource(sink -> ReplicaMetrics.collectLagMetrics(sink, replica));
+    node.getMetrics().addSource(sink -> ReplicaMetrics.collectWorkerMetrics(sink, mirror));
     node.addResource(() -> closeStore(replica, environment.loop()));
   }
 

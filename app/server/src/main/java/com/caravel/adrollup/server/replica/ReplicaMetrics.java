@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.replica;
 
+import com.caravel.adrollup.mirror.Mirror;
 import com.caravel.adrollup.mirror.MirrorStatus;
 import com.caravel.adrollup.mirror.NodeHealth;
 import com.caravel.adrollup.model.settings.CommonSettings;
@@ -115,6 +116,17 @@ final class ReplicaMetrics {
                                 group,
                                 "lane",
                                 lane)));
+  }
+
+  static void collectWorkerMetrics(MetricSink sink, Mirror mirror) {
+    sink.addGauge(
+        "adrollup_mirror_workers",
+        "Other nodes that have recently fetched and split batches for this node's mirrors.",
+        mirror.getStatus().groups().stream().mapToInt(MirrorStatus.Group::workerCount).sum());
+    sink.addCounter(
+        "adrollup_mirror_worker_bytes_total",
+        "Log bytes that this node fetched and split for the mirrors of other nodes.",
+        mirror.getWorkerFetchedBytes());
   }
 
   static void collectLagMetrics(MetricSink sink, Replica replica) {

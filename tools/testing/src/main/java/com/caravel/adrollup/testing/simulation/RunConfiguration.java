@@ -36,7 +36,8 @@ public record RunConfiguration(
             sites,
             random.nextInt(3) == 0 ? 2 : 1,
             drawSettings(random)
-                .with(MirrorSettings.STRIPE_MIN_SHARDS.key(), seed % 3 == 0 ? "2" : "100")
+                .with(MirrorSettings.WORKER_MIN_SHARDS.key(), seed % 3 == 0 ? "1" : "100")
+.with(MirrorSettings.RATE_PER_CORE.key(), seed % 9 == 0 ? "1KiB" : "1B")
                 .with(QuerySettings.STRIPED_QUERY_COST.key(), seed % 2 == 0 ? "0ms" : "1h"));
     List<Fault> faults = new ArrayList<>(availableFaults);
     Collections.shuffle(faults, random);

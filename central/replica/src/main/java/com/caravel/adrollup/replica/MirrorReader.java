@@ -1,5 +1,7 @@
 package com.caravel.adrollup.replica;
 
+import com.caravel.adrollup.mirror.RemoteParts;
+import com.caravel.adrollup.transport.Timer;
 import com.caravel.adrollup.mirror.BatchRun;
 import com.caravel.adrollup.mirror.Checkpoint;
 import com.caravel.adrollup.mirror.Connectivity;
@@ -11,7 +13,6 @@ import com.caravel.adrollup.mirror.MirrorProtocol.FreshRequest;
 import com.caravel.adrollup.mirror.MirrorProtocol.FreshResponse;
 import com.caravel.adrollup.mirror.MirrorProtocol.ProbeResponse;
 import com.caravel.adrollup.mirror.MirrorSettings;
-import com.caravel.adrollup.mirror.Stripe;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.transport.Lane;
@@ -20,15 +21,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one stripe's batches and its group's checkpoints from a mirror, on both lanes. Event loop
+ * Reads one site group's batches and checkpoints from a mirror, on both lanes. Event loop
  * only.
  */
-final class StripeReader {
+final class MirrorReader {
   /** Added to a mirror's longest response delay; it bounds the failover from a paused mirror. */
   private static final long FRESH_TIMEOUT_MARGIN_MS = 750;
 
   private static final long BACKLOG_TIMEOUT_MARGIN_MS = 4_000;
   private static final long RETRY_DELAY_MS = 50;
+
+  /** The longest wait for workers before the next poll. A mirror takes a longer one for its own delay. */
+  private static final long MAX_POLL_DELAY_MS = 100;
 
   /** A replica that stays behind in the fresh lane for this long reads only from its peer. */
   private static final long MAX_FRESH_LAG_MS = 5_000;
@@ -41,12 +45,13 @@ final class StripeReader {
 
   private final ReplicaContext context;
   private final SiteGroup group;
-  private final Stripe stripe;
   private final FoldQueue foldQueue;
   private final WatermarkTracker watermarks;
   private final AntiEntropy antiEntropy;
   private final HandoffReader handoff;
   private final MirrorSelector selector;
+  private final PartReader freshParts;
+  private final PartReader backlogParts;
 
   private Cursor cursor = Cursor.START;
   private CoverageDelta.Base base = CoverageDelta.Base.EMPTY;
@@ -61,16 +66,16 @@ final class StripeReader {
   private long lastHealthyMs;
   private long backlogRequestCount;
   private @Nullable String backlogMirror;
+  private @Nullable Timer freshTimer;
   private boolean groupIdle;
   private long freshDrainedMs;
   private boolean hasBacklogDemand;
   private boolean releaseBlocked;
   private boolean closed;
 
-  StripeReader(
+  MirrorReader(
       ReplicaContext context,
       SiteGroup group,
-      Stripe stripe,
       FoldQueue foldQueue,
       WatermarkTracker watermarks,
       AntiEntropy antiEntropy,
@@ -78,11 +83,12 @@ final class StripeReader {
     this.handoff = handoff;
     this.context = context;
     this.group = group;
-    this.stripe = stripe;
     this.foldQueue = foldQueue;
     this.watermarks = watermarks;
     this.antiEntropy = antiEntropy;
-    selector = new MirrorSelector(context, stripe);
+    selector = new MirrorSelector(context, group.name());
+    freshParts = new PartReader(context, Lane.FRESH, this::addFreshBatches, this::resumeReading);
+    backlogParts = new PartReader(context, Lane.BACKLOG, this::addBacklogBatches, this::readBacklog);
     freshDrainedMs = context.getNowMs();
     backlogProgressMs = context.getNowMs();
   }
@@ -91,17 +97,12 @@ final class StripeReader {
     readFresh();
   }
 
-  Stripe getStripe() {
-    return stripe;
-  }
-
   String getMirror() {
     return selector.getMirror();
   }
 
   long countBacklogBatches() {
-    return stripe
-        .selectStreams(known, group)
+    return known
         .difference(context.getSettledCoverage())
         .getBatchCount();
   }
@@ -135,7 +136,7 @@ final class StripeReader {
 
   void close() {
     closed = true;
-    foldQueue.setBacklogSize(stripe, 0);
+    foldQueue.setBacklogSize(group.name(), 0);
   }
 
   void runMaintenance() {
@@ -160,6 +161,7 @@ final class StripeReader {
   }
 
   private void readFresh() {
+    freshTimer = null;
     if (closed) {
       return;
     }
@@ -167,11 +169,11 @@ final class StripeReader {
     // A reader without room keeps polling, for checkpoints and to notice a failed mirror.
     boolean skips = skipsFreshBatches();
     int maxBytes =
-        antiEntropy.allowsFolding() && !skips ? foldQueue.getRequestBytes(Lane.FRESH) : 0;
+        antiEntropy.allowsFolding() && !skips && !awaitsFreshParts() ? foldQueue.getRequestBytes(Lane.FRESH) : 0;
     long startMs = context.getNowMs();
     var request =
         new FreshRequest(
-            stripe, context.shardId(), skips ? cursor.skipToEnd() : cursor, base.id(), maxBytes);
+            group.name(), context.shardId(), skips ? cursor.skipToEnd() : cursor, base.id(), maxBytes);
     context.sendRequest(
         mirror,
         Lane.FRESH,
@@ -187,12 +189,41 @@ final class StripeReader {
             context.getLoop().schedule(context.scaleTimeoutMs(RETRY_DELAY_MS), this::readFresh);
           } else if (!closed) {
             ByteBuffer payload = response.payload();
-            freshDrainedMs = payload.remaining() < maxBytes ? context.getNowMs() : freshDrainedMs;
+            List<RemoteParts> remoteParts = response.body().remoteParts();
+            long byteCount = payload.remaining() + RemoteParts.sumBytes(remoteParts);
+            freshDrainedMs = byteCount < maxBytes ? context.getNowMs() : freshDrainedMs;
+            readParts(freshParts, mirror, remoteParts);
             acceptFresh(response.body(), payload);
-            readFresh();
+            if (awaitsFreshParts()) {
+              freshTimer = context.getLoop().schedule(MAX_POLL_DELAY_MS, this::readFresh);
+            } else {
+              readFresh();
+            }
             readBacklog();
           }
         });
+  }
+
+  /** Returns whether as much as one response may have is still to be read from workers. */
+  private boolean awaitsFreshParts() {
+    long byteCount = freshParts.getOutstandingBytes();
+    return byteCount > 0 && byteCount >= foldQueue.getRequestBytes(Lane.FRESH);
+  }
+
+  private void resumeReading() {
+    if (freshTimer != null && !awaitsFreshParts()) {
+      freshTimer.cancel();
+      readFresh();
+    }
+    readBacklog();
+  }
+
+  private void readParts(PartReader reader, String mirror, List<RemoteParts> remoteParts) {
+    for (RemoteParts parts : remoteParts) {
+      if (!closed && !foldQueue.getReceived().containsAll(parts.batches())) {
+        reader.readParts(mirror, parts);
+      }
+    }
   }
 
   private void acceptFresh(FreshResponse response, ByteBuffer payload) {
@@ -209,7 +240,7 @@ final class StripeReader {
     releaseBlocked = response.releaseBlocked();
     lastHealthyMs = getLastHealthyMs();
     problem = response.problem();
-    addBatches(Lane.FRESH, response.runs(), payload);
+    addFreshBatches(response.runs(), payload);
     Long checkpointTimeMs = response.checkpointTimeMs();
     if (checkpointTimeMs != null) {
       lastCheckpointMs = checkpointTimeMs;
@@ -232,10 +263,16 @@ final class StripeReader {
       return;
     }
     Coverage missing = handoff.isActive() ? Coverage.EMPTY : findMissing();
-    foldQueue.setBacklogSize(stripe, missing.getBatchCount());
+    foldQueue.setBacklogSize(group.name(), missing.getBatchCount());
     // One empty request tells the mirror to keep no chunk for a replica that reads from its peer.
     if (missing.isEmpty() && !(handoff.isActive() && hasBacklogDemand)) {
       hasBacklogDemand = false;
+      return;
+    }
+    int requestBytes = foldQueue.getBacklogRequestBytes(group.name());
+    long outstandingBytes = backlogParts.getOutstandingBytes();
+    if (outstandingBytes > requestBytes / 2) {
+      // The end of a read from a worker calls this method again.
       return;
     }
     backlogMirror = mirror;
@@ -247,7 +284,7 @@ final class StripeReader {
             readBacklog();
           }
         };
-    int maxBytes = foldQueue.getBacklogRequestBytes(stripe);
+    int maxBytes = (int) (requestBytes - outstandingBytes);
     if (maxBytes == 0 && !missing.isEmpty()) {
       foldQueue.awaitCapacity(Lane.BACKLOG, continuation);
       return;
@@ -258,7 +295,7 @@ final class StripeReader {
             .difference(unavailable)
             .limitRanges(MAX_REQUESTED_RANGE_COUNT)
             .union(missing.intersection(unavailable).limitRanges(MAX_REQUESTED_RANGE_COUNT));
-    var request = new BacklogRequest(stripe, context.shardId(), requested, maxBytes);
+    var request = new BacklogRequest(group.name(), context.shardId(), requested, backlogParts.getOutstanding(), maxBytes);
     context.sendRequest(
         mirror,
         Lane.BACKLOG,
@@ -276,10 +313,8 @@ final class StripeReader {
                   .intersection(missing)
                   .difference(requested)
                   .union(response.body().unavailable());
-          if (!response.body().runs().isEmpty()) {
-            backlogProgressMs = context.getNowMs();
-            addBatches(Lane.BACKLOG, response.body().runs(), response.payload());
-          }
+          readParts(backlogParts, mirror, response.body().remoteParts());
+          addBacklogBatches(response.body().runs(), response.payload());
           continuation.run();
         });
   }
@@ -287,11 +322,23 @@ final class StripeReader {
   /** Returns what the mirror must supply in the backlog lane. A peer's log costs no link. */
   private Coverage findMissing() {
     Coverage missing =
-        stripe
-            .selectStreams(antiEntropy.adjustDemand(group.name(), known), group)
+        antiEntropy.adjustDemand(group.name(), known)
             .difference(pending)
+            .difference(freshParts.getOutstanding())
+            .difference(backlogParts.getOutstanding())
             .difference(foldQueue.getReceived());
     return missing.isEmpty() ? missing : missing.difference(handoff.getOfferedCoverage());
+  }
+
+  private void addFreshBatches(List<BatchRun> runs, ByteBuffer payload) {
+    addBatches(Lane.FRESH, runs, payload);
+  }
+
+  private void addBacklogBatches(List<BatchRun> runs, ByteBuffer payload) {
+    if (!runs.isEmpty()) {
+      backlogProgressMs = context.getNowMs();
+      addBatches(Lane.BACKLOG, runs, payload);
+    }
   }
 
   private void addBatches(Lane lane, List<BatchRun> runs, ByteBuffer payload) {
@@ -301,7 +348,7 @@ final class StripeReader {
   }
 
   private long getTimeoutMs(long marginMs) {
-    return MirrorSettings.getMaxResponseDelayMs(context.environment().topology(), stripe, groupIdle)
+    return MirrorSettings.getMaxResponseDelayMs(context.environment().topology(), groupIdle)
         + marginMs;
   }
 }

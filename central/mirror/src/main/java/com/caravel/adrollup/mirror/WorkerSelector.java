@@ -1,0 +1,170 @@
+package com.caravel.adrollup.mirror;
+
+import java.util.Comparator;
+import com.caravel.adrollup.model.coverage.Coverage;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import com.caravel.adrollup.model.topology.Topology;
+/**
+ * Decides which node loads each chunk of one mirror (journal/mirror-workers.md). The mirror's own
+ * node does so within its {@link RateBudget}. Beyond that, as few other nodes as stay within theirs
+ * take <em>turns</em> of many chunks each. A replica needs one message for a turn, so its messages
+ * follow the rate of events and not the number of workers. Event loop only.
+ */
+final class WorkerSelector {
+  /** A turn has the bytes of this much of its node's budget. */
+  private static final long MIN_TURN_MS = 500;
+
+  /** A turn may be this long to give each shard {@link #TURN_BYTES_PER_PART}. */
+  private static final long MAX_TURN_MS = 1_000;
+
+  private static final long TURN_BYTES_PER_PART = 128 << 10;
+  private static final int MAX_WORKER_COUNT = 256;
+  private static final int MIN_SPARE_COUNT = 4;
+
+  /** Spare workers are polled for this long after the mirror was near its own budget. */
+  private static final long STANDBY_MS = 10_000;
+
+  private final NodeEnvironment environment;
+  private final ChunkLoader loader;
+  private final ChunkIndex index;
+  private final String groupName;
+  private final long sessionId;
+  private final int partCount;
+
+  /** In the order of preference. Empty until the mirror first needs help. */
+  private Map<String, WorkerClient> workersByName = Map.of();
+
+  private long topologyVersion;
+  private CacheShare ownShare = CacheShare.NONE;
+  private boolean hasBacklog;
+  private long standbyEndMs = Long.MIN_VALUE;
+  private int activeCount;
+  private @Nullable WorkerClient current;
+  private long remainingTurnBytes;
+
+  WorkerSelector(
+      NodeEnvironment environment,
+      ChunkLoader loader,
+      ChunkIndex index,
+      String groupName,
+      long sessionId,
+      int partCount) {
+    this.environment = environment;
+    this.loader = loader;
+    this.index = index;
+    this.groupName = groupName;
+    this.sessionId = sessionId;
+    this.partCount = partCount;
+  }
+
+  /** Returns the number of usable workers that have recently loaded a chunk. */
+  int getActiveCount() {
+    return activeCount;
+  }
+
+  @Nullable WorkerClient findWorker(String nodeName) {
+    return workersByName.get(nodeName);
+  }
+
+  /** Returns the worker that should load byteCount bytes, or null for the mirror's own node. */
+  @Nullable WorkerClient selectWorker(long byteCount) {
+    long ownDebtMs = loader.getDebtMs();
+    if (ownDebtMs >= MIN_TURN_MS / 2) {
+      standbyEndMs = getNowMs() + STANDBY_MS;
+    }
+    if (ownDebtMs < MIN_TURN_MS && index.getLocalBytes() <= ownShare.getUsableBytes(hasBacklog)) {
+      return null;
+    }
+    if (current == null || remainingTurnBytes <= 0 || !hasRoom(current)) {
+      current = selectNextWorker();
+      remainingTurnBytes = current == null ? 0 : computeTurnBytes(current);
+    }
+    remainingTurnBytes -= byteCount;
+    return current;
+  }
+
+  /**
+   * Polls the workers, once per poll interval.
+   *
+   * @return the capacity of the lanes, which grows with the active workers. It is half of all
+   *     shares, because the chunks are not spread evenly.
+   */
+  CacheShare runMaintenance(CacheShare newOwnShare, boolean newHasBacklog) {
+    ownShare = newOwnShare;
+    hasBacklog = newHasBacklog;
+    boolean needsSpares =
+        getNowMs() < standbyEndMs && MirrorSettings.allowsWorkers(environment.topology());
+    if (needsSpares || !workersByName.isEmpty()) {
+      updateWorkers();
+    }
+    int spareCount = needsSpares ? Math.max(MIN_SPARE_COUNT, activeCount) : 0;
+    activeCount = 0;
+    CacheShare total = ownShare;
+    for (WorkerClient worker : workersByName.values()) {
+      Coverage cached = index.getRemoteCoverage(worker.getNodeName());
+      if (spareCount <= 0 && cached.isEmpty() && !worker.isActive()) {
+        worker.stopPolling();
+        continue;
+      }
+      worker.pollStatus(groupName, cached, hasBacklog);
+      if (worker.isActive() && worker.isUsable()) {
+        activeCount++;
+        total = total.plus(worker.getShare());
+      } else if (!worker.isUnfit()) {
+        spareCount--;
+      }
+    }
+    return new CacheShare(
+        Math.max(ownShare.freshBytes(), total.freshBytes() / 2),
+        Math.max(ownShare.backlogBytes(), total.backlogBytes() / 2));
+  }
+
+  /** Returns the first worker that has nearly paid for its last turn, or else the least loaded. */
+  private @Nullable WorkerClient selectNextWorker() {
+    return workersByName.values().stream()
+        .filter(this::hasRoom)
+        .min(Comparator.comparingLong(worker -> Math.max(MIN_TURN_MS / 2, worker.getDebtMs())))
+        .orElse(null);
+  }
+
+  private boolean hasRoom(WorkerClient worker) {
+    // Splitting enlarges the outstanding batches.
+    return worker.isUsable()
+        && index.getRemoteBytes(worker.getNodeName()) + 2 * worker.getOutstandingBytes()
+            < worker.getShare().getUsableBytes(hasBacklog);
+  }
+
+  private long computeTurnBytes(WorkerClient worker) {
+    long bytesPerMs = worker.getBytesPerSecond() / 1_000;
+    return Math.clamp(
+        TURN_BYTES_PER_PART * partCount, bytesPerMs * MIN_TURN_MS, bytesPerMs * MAX_TURN_MS);
+  }
+
+  private void updateWorkers() {
+    Topology topology = environment.topology();
+    if (topology.version() == topologyVersion) {
+      return;
+    }
+    topologyVersion = topology.version();
+    Map<String, WorkerClient> updated = new LinkedHashMap<>();
+    if (MirrorSettings.allowsWorkers(topology)) {
+      for (String name : MirrorAssignment.rankWorkers(topology, groupName, MAX_WORKER_COUNT)) {
+        updated.put(
+            name,
+            Objects.requireNonNullElseGet(
+                findWorker(name), () -> new WorkerClient(environment, name, sessionId)));
+      }
+    }
+    updated.remove(environment.nodeName());
+    workersByName = updated;
+    current = null;
+  }
+
+  private long getNowMs() {
+    return environment.clock().getMonotonicMs();
+  }
+}
