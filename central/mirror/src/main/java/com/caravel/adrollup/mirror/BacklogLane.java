@@ -1,12 +1,10 @@
 package com.caravel.adrollup.mirror;
 
-import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.log.Inventory;
-import com.caravel.adrollup.log.LogRecord;
 import com.caravel.adrollup.mirror.MirrorProtocol.BacklogRequest;
 import com.caravel.adrollup.mirror.MirrorProtocol.BacklogResponse;
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import java.util.ArrayDeque;
@@ -175,7 +173,8 @@ final class BacklogLane {
         pacer.getWindowBytes(context.getNowMs(), getMaxRoundTripMs()), capacityBytes * 3 / 8);
   }
 
-  // Planning is linear in the number of readers, so the more there are, the more requests share one pass.
+  // Planning is linear in the number of readers, so the more there are, the more requests share one
+  // pass.
   private void scheduleFetches() {
     if (!fetchScheduled) {
       fetchScheduled = true;
@@ -287,7 +286,8 @@ final class BacklogLane {
       reader.missing = reader.missing.difference(BatchRun.uniteAll(runs.stream()));
       reader.response.complete(
           new Message<>(
-              new BacklogResponse(runs, reader.delivery.getRemoteParts(), findUnavailable(reader.missing)),
+              new BacklogResponse(
+                  runs, reader.delivery.getRemoteParts(), findUnavailable(reader.missing)),
               reader.delivery.createPayload()));
     }
   }
@@ -314,9 +314,7 @@ final class BacklogLane {
 
     @Override
     public void recordResponse(
-ChunkLoader.Summary summary, long queuedBytes,
-        long laneBytes,
-        long durationMs) {
+        ChunkLoader.Summary summary, long queuedBytes, long laneBytes, long durationMs) {
       pacer.recordDelay(queuedBytes, durationMs);
       pacer.recordDelivery(context.getNowMs(), laneBytes, durationMs);
       recentBatches.recordAges(summary.run().stream(), summary.recentOffset());
@@ -330,7 +328,9 @@ ChunkLoader.Summary summary, long queuedBytes,
       cachedBytes += chunk.sizeBytes();
       for (Reader reader :
           selectReaders(node -> equals(trailingCache) || !isTrailing(node)).toList()) {
-        if (!reader.response.isDone() && added.intersects(reader.missing) && !reader.outstanding.containsAll(added)) {
+        if (!reader.response.isDone()
+            && added.intersects(reader.missing)
+            && !reader.outstanding.containsAll(added)) {
           reader.delivery.offerChunk(chunk);
           respondIfLarge(reader);
         }

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.mirror;
 
 import java.util.List;
+
 /** The bytes of chunks that one mirror may keep on one node, for each lane. */
 record CacheShare(long freshBytes, long backlogBytes) {
   static final CacheShare NONE = new CacheShare(0, 0);

@@ -1,8 +1,9 @@
 package com.caravel.adrollup.mirror;
 
-import java.util.List;
 import com.caravel.adrollup.log.LogRecord;
 import com.caravel.adrollup.model.coverage.StreamId;
+import java.util.List;
+
 /** The result of one fetch, divided by shard. Immutable. */
 sealed interface Chunk {
   BatchRun run();

@@ -1,32 +1,23 @@
 package com.caravel.adrollup.mirror;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import com.caravel.adrollup.log.Inventory;
-import com.caravel.adrollup.log.LogProtocol;
-import com.caravel.adrollup.log.LogRecord;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.OffsetRange;
 import com.caravel.adrollup.model.coverage.StreamId;
-import com.caravel.adrollup.model.error.UnsupportedFormatException;
-import com.caravel.adrollup.transport.EventLoop;
-import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
-import com.caravel.adrollup.transport.WorkerPool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
-import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps a window of fetches outstanding on one lane, on this node and its workers. Event loop only. */
+/**
+ * Keeps a window of fetches outstanding on one lane, on this node and its workers. Event loop only.
+ */
 final class ChunkFetcher {
   private static final int MAX_FETCH_COUNT = 64;
   private static final int FETCHES_PER_WINDOW = 4;
@@ -63,7 +54,7 @@ final class ChunkFetcher {
      * fetches, and the lane received laneBytes meanwhile.
      */
     default void recordResponse(
-ChunkLoader.Summary summary, long queuedBytes, long laneBytes, long durationMs) {}
+        ChunkLoader.Summary summary, long queuedBytes, long laneBytes, long durationMs) {}
 
     /** Takes ownership of a chunk that was just added to the index. */
     void acceptChunk(Chunk chunk);
@@ -109,7 +100,10 @@ ChunkLoader.Summary summary, long queuedBytes, long laneBytes, long durationMs) 
     }
     Map<String, Inventory> inventories = context.poller().getInventories();
     // Another node takes over from one that stopped answering, long before the fetch times out.
-    fetches.removeIf(fetch -> !inventories.containsKey(fetch.nodeName()) || (fetch.worker() != null && fetch.worker().isUnreachable()));
+    fetches.removeIf(
+        fetch ->
+            !inventories.containsKey(fetch.nodeName())
+                || (fetch.worker() != null && fetch.worker().isUnreachable()));
     abandonSlowFetches(inventories);
     hedged = hedged.intersection(remaining);
     remaining =

@@ -1,9 +1,9 @@
 package com.caravel.adrollup.mirror;
 
-import java.util.HashMap;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.OffsetRange;
 import com.caravel.adrollup.model.coverage.StreamId;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;

@@ -1,23 +1,23 @@
 package com.caravel.adrollup.mirror;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import com.caravel.adrollup.transport.Futures;
-import com.caravel.adrollup.transport.Lane;
-import org.slf4j.event.Level;
-import java.util.List;
 import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.log.LogRecord;
+import com.caravel.adrollup.model.coverage.OffsetRange;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import com.caravel.adrollup.transport.NodeEnvironment;
-import org.jspecify.annotations.Nullable;
-import com.caravel.adrollup.model.coverage.OffsetRange;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeoutException;
-import com.caravel.adrollup.model.error.UnsupportedFormatException;
-import com.caravel.adrollup.transport.WorkerPool;
+import org.slf4j.event.Level;
+
 /** Fetches batches from a site node and splits them, for any mirror. Event loop only. */
 final class ChunkLoader {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChunkLoader.class);
@@ -95,28 +95,30 @@ final class ChunkLoader {
             range.end(),
             load.maxBytes(),
             load.lane() == Lane.SITE_FRESH ? 1 : 0);
-    return client
-        .fetchRecords(load.sourceName(), load.lane(), request, load.timeoutMs())
-        .handle(
-            (records, failure) -> {
+    CompletableFuture<List<LogRecord>> fetched =
+        client.fetchRecords(load.sourceName(), load.lane(), request, load.timeoutMs());
+    return fetched
+        .handle((records, failure) -> classifyFetch(load, records, failure))
+        .thenCompose(
+            outcome -> {
               receiptListener.run();
               long fetchMs = getNowMs() - startMs;
-              return failure == null && !records.isEmpty()
-                  ? splitRecords(load, records, routing, fetchMs)
-                  : CompletableFuture.completedFuture(
-                      Result.createFailure(load, classifyFailure(load, failure), fetchMs));
-            })
-        .thenCompose(Function.identity());
+              return outcome == Outcome.LOADED
+                  ? splitRecords(load, fetched.join(), routing, fetchMs)
+                  : CompletableFuture.completedFuture(Result.createFailure(load, outcome, fetchMs));
+            });
   }
 
-  private static Outcome classifyFailure(Load load, @Nullable Throwable failure) {
+  private static Outcome classifyFetch(
+      Load load, List<LogRecord> records, @Nullable Throwable failure) {
     if (failure == null) {
-      return Outcome.FAILED;
+      return records.isEmpty() ? Outcome.FAILED : Outcome.LOADED;
     }
     Throwable cause = Futures.unwrap(failure);
     LOGGER
         .atLevel(cause instanceof UnsupportedFormatException ? Level.ERROR : Level.DEBUG)
-        .log("Fetching {} from node={} failed: {}", load.run(), load.sourceName(), cause.toString());
+        .log(
+            "Fetching {} from node={} failed: {}", load.run(), load.sourceName(), cause.toString());
     return cause instanceof TimeoutException ? Outcome.TIMED_OUT : Outcome.FAILED;
   }
 

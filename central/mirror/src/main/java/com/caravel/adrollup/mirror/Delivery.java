@@ -1,12 +1,13 @@
 package com.caravel.adrollup.mirror;
 
-import java.util.ArrayList;
+import com.caravel.adrollup.transport.Message;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import com.caravel.adrollup.transport.Message;
 import java.util.TreeMap;
+
 /** Collects one shard's part of several chunks for a response. */
 final class Delivery {
   static final int MAX_PAYLOAD_BYTES = Message.MAX_PAYLOAD_BYTES / 4;

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.mirror;
 
-import java.util.function.Predicate;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.transport.Lane;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

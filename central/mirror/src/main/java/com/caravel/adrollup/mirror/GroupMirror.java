@@ -1,8 +1,5 @@
 package com.caravel.adrollup.mirror;
 
-import com.caravel.adrollup.mirror.WorkerProtocol.PartsResponse;
-import java.util.function.Predicate;
-import com.caravel.adrollup.mirror.WorkerProtocol.ReadPartsRequest;
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.mirror.MirrorProtocol.BacklogRequest;
@@ -12,6 +9,8 @@ import com.caravel.adrollup.mirror.MirrorProtocol.FreshRequest;
 import com.caravel.adrollup.mirror.MirrorProtocol.FreshResponse;
 import com.caravel.adrollup.mirror.MirrorProtocol.ProbeRequest;
 import com.caravel.adrollup.mirror.MirrorProtocol.ProbeResponse;
+import com.caravel.adrollup.mirror.WorkerProtocol.PartsResponse;
+import com.caravel.adrollup.mirror.WorkerProtocol.ReadPartsRequest;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Mirrors one site group for one fixed list of shards. Event loop only. */
@@ -253,7 +253,7 @@ final class GroupMirror implements CacheShare.User {
             .mapToLong(Inventory::unreleasedBytes)
             .max()
             .orElse(0),
- context.workers().getActiveCount());
+        context.workers().getActiveCount());
   }
 
   MirrorStatus.Traffic getTraffic() {
@@ -288,7 +288,8 @@ final class GroupMirror implements CacheShare.User {
     // Otherwise the checkpoint travels with the batches that it names, which halves the responses.
     if (freshLane.isIdle()
         && context.getNowMs() - lastUpdateMs
-            >= Math.max(MirrorSettings.getMinUpdateIntervalMs(environment.topology()), getSizeDelayMs())) {
+            >= Math.max(
+                MirrorSettings.getMinUpdateIntervalMs(environment.topology()), getSizeDelayMs())) {
       notifyReaders();
     }
   }

@@ -1,15 +1,15 @@
 package com.caravel.adrollup.mirror;
 
-import java.util.ArrayList;
+import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.mirror.WorkerProtocol.PartsResponse;
 import com.caravel.adrollup.mirror.WorkerProtocol.ReadPartsRequest;
-import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.Rpc;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package com.caravel.adrollup.mirror;
 
-import java.util.HashMap;
-import java.util.Map;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.dynatrace.hash4j.hashing.Hasher64;
@@ -9,17 +7,18 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * Assigns site groups to central nodes as a function of the topology, so that all replicas agree
  * without a message. Each group in turn selects, by rendezvous hashing, among the nodes with the
- * fewest. Consecutive groups, and the consecutive candidates of one group, are in different
- * zones, so the loss of a zone costs a third of the mirrors one change each.
+ * fewest. Consecutive groups, and the consecutive candidates of one group, are in different zones,
+ * so the loss of a zone costs a third of the mirrors one change each.
  */
 public final class MirrorAssignment {
   private static final int CANDIDATE_COUNT = 16;
@@ -80,7 +79,9 @@ public final class MirrorAssignment {
   private static List<Candidate> listCandidates(Topology topology) {
     return topology.getActiveShards().stream()
         .flatMap(shard -> shard.replicas().stream())
-        .map(name -> new Candidate(name, topology.getNode(name).zone(), HASHER.hashCharsToLong(name)))
+        .map(
+            name ->
+                new Candidate(name, topology.getNode(name).zone(), HASHER.hashCharsToLong(name)))
         .toList();
   }
 

@@ -56,10 +56,10 @@ public final class MirrorProtocol {
   /**
    * Reads the rows of one shard.
    *
-   * @param maxBytes the limit on the payload and the remote parts, which the last chunk may exceed; 0 asks for no batches
+   * @param maxBytes the limit on the payload and the remote parts, which the last chunk may exceed;
+   *     0 asks for no batches
    */
-  public record FreshRequest(
-      String group, int shardId, Cursor cursor, long baseId, int maxBytes) {}
+  public record FreshRequest(String group, int shardId, Cursor cursor, long baseId, int maxBytes) {}
 
   /**
    * New batches and the mirror's view of the group.
@@ -98,7 +98,8 @@ public final class MirrorProtocol {
    *
    * @param outstanding the further batches that the caller is reading from workers
    */
-  public record BacklogRequest(String group, int shardId, Coverage missing, Coverage outstanding, int maxBytes) {}
+  public record BacklogRequest(
+      String group, int shardId, Coverage missing, Coverage outstanding, int maxBytes) {}
 
   /**
    * Answers a {@link BacklogRequest}.
@@ -108,7 +109,8 @@ public final class MirrorProtocol {
    * @param remoteParts as in {@link FreshResponse}
    * @param unavailable the missing batches that no answering site node stores
    */
-  public record BacklogResponse(List<BatchRun> runs, List<RemoteParts> remoteParts, Coverage unavailable) {}
+  public record BacklogResponse(
+      List<BatchRun> runs, List<RemoteParts> remoteParts, Coverage unavailable) {}
 
   /**
    * Names the group to probe.

@@ -66,9 +66,7 @@ public final class MirrorSettings {
   /** Returns the longest time for which a live mirror leaves a read unanswered. */
   public static long getMaxResponseDelayMs(Topology topology, boolean groupIdle) {
     return getHeartbeatIntervalMs(topology)
-        + (groupIdle
-            ? getIdlePollIntervalMs(topology)
-            : getPollIntervalMs(topology));
+        + (groupIdle ? getIdlePollIntervalMs(topology) : getPollIntervalMs(topology));
   }
 
   static boolean allowsWorkers(Topology topology) {

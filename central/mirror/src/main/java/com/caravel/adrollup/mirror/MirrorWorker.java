@@ -1,23 +1,24 @@
 package com.caravel.adrollup.mirror;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import com.caravel.adrollup.model.coverage.Coverage;
-import java.util.function.Function;
-import com.caravel.adrollup.transport.Lane;
-import java.util.List;
 import com.caravel.adrollup.mirror.WorkerProtocol.LoadRequest;
-import java.util.Map;
-import com.caravel.adrollup.transport.Message;
-import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.mirror.WorkerProtocol.PartsResponse;
 import com.caravel.adrollup.mirror.WorkerProtocol.PollRequest;
 import com.caravel.adrollup.mirror.WorkerProtocol.ReadPartsRequest;
-import com.caravel.adrollup.transport.Rpc;
-import com.caravel.adrollup.model.topology.SiteGroup;
-import java.util.TreeMap;
 import com.caravel.adrollup.mirror.WorkerProtocol.WorkerStatus;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.Rpc;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+
 /**
  * Fetches, splits and serves chunks for the mirrors of other nodes. A mirror decides what it loads
  * and how long it keeps that; a session that its mirror stops polling ends. Event loop only.

@@ -16,11 +16,11 @@ final class RateBudget {
 
   void addWork(long nowMs, long byteCount, long bytesPerSecond) {
     double costMs = 1e3 * byteCount / bytesPerSecond;
-    paidAtMs = Math.min(nowMs + MAX_DEBT_MS, Math.max(paidAtMs, nowMs) + costMs);
+    paidAtMs = nowMs + Math.min((double) MAX_DEBT_MS, Math.max(0, paidAtMs - nowMs) + costMs);
   }
 
   /** Accounts for the work that other mirrors have given to the node. */
   void raiseDebt(long nowMs, long debtMs) {
-    paidAtMs = Math.max(paidAtMs, nowMs + debtMs);
+    paidAtMs = Math.max(paidAtMs, (double) (nowMs + debtMs));
   }
 }

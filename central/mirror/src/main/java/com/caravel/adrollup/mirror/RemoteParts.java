@@ -2,6 +2,7 @@ package com.caravel.adrollup.mirror;
 
 import com.caravel.adrollup.model.coverage.Coverage;
 import java.util.List;
+
 /**
  * Batches whose rows a reader must get from a worker of the mirror.
  *

@@ -47,6 +47,6 @@ final class StandbyConnections {
   private boolean isCandidate(Topology topology, SiteGroup group) {
     String nodeName = environment.nodeName();
     return MirrorAssignment.rankCandidates(topology, group.name(), nodeName).indexOf(nodeName)
- < CANDIDATE_COUNT;
+        < CANDIDATE_COUNT;
   }
 }

@@ -1,18 +1,19 @@
 package com.caravel.adrollup.mirror;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.transport.Lane;
-import java.util.List;
 import com.caravel.adrollup.mirror.WorkerProtocol.LoadRequest;
-import com.caravel.adrollup.transport.Message;
-import com.caravel.adrollup.transport.NodeEnvironment;
-import org.jspecify.annotations.Nullable;
 import com.caravel.adrollup.mirror.WorkerProtocol.PartsResponse;
 import com.caravel.adrollup.mirror.WorkerProtocol.PollRequest;
 import com.caravel.adrollup.mirror.WorkerProtocol.ReadPartsRequest;
 import com.caravel.adrollup.mirror.WorkerProtocol.WorkerStatus;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** A mirror's calls to one worker, and what it knows of that node. Event loop only. */
 final class WorkerClient {
   private static final long POLL_TIMEOUT_MS = 750;

@@ -1,11 +1,12 @@
 package com.caravel.adrollup.mirror;
 
-import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Endpoint;
 import com.caravel.adrollup.transport.Lane;
 import java.util.List;
-import com.caravel.adrollup.model.topology.Topology;
+
 /** The operations of the nodes that fetch and split batches for another node's mirror. */
 public final class WorkerProtocol {
   /** From a mirror: opens or renews its session, and frees the chunks that it no longer needs. */

@@ -1,13 +1,14 @@
 package com.caravel.adrollup.mirror;
 
-import java.util.Comparator;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import com.caravel.adrollup.transport.NodeEnvironment;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import com.caravel.adrollup.model.topology.Topology;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides which node loads each chunk of one mirror (journal/mirror-workers.md). The mirror's own
  * node does so within its {@link RateBudget}. Beyond that, as few other nodes as stay within theirs

@@ -1,12 +1,12 @@
 package com.caravel.adrollup.mirror;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.Simulation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,7 +23,8 @@ class MirrorAssignmentTest {
             List.of("a", "b", "c", "d", "e", "f"), shardCount, Settings.DEFAULTS);
     Map<String, Integer> groupCountsByNode = new TreeMap<>();
     for (SiteGroup group : topology.groups()) {
-      List<String> candidates = MirrorAssignment.rankCandidates(topology, group.name(), "central-2");
+      List<String> candidates =
+          MirrorAssignment.rankCandidates(topology, group.name(), "central-2");
       assertThat(candidates).contains("central-2").doesNotHaveDuplicates();
       assertThat(MirrorAssignment.rankCandidates(topology, group.name(), "central-1").subList(0, 3))
           .isEqualTo(candidates.subList(0, 3));
@@ -41,14 +42,16 @@ class MirrorAssignmentTest {
         Simulation.createZonedTopology(List.of("a", "b", "c"), 16, Settings.DEFAULTS, zones);
     List<String> mirrors = new ArrayList<>();
     for (SiteGroup group : topology.groups()) {
-      List<String> candidates = MirrorAssignment.rankCandidates(topology, group.name(), "central-1");
+      List<String> candidates =
+          MirrorAssignment.rankCandidates(topology, group.name(), "central-1");
       mirrors.add(candidates.getFirst());
       assertThat(listZones(topology, candidates.subList(0, 3))).hasSameElementsAs(zones);
       assertThat(listZones(topology, MirrorAssignment.rankWorkers(topology, group.name(), 3)))
           .hasSameElementsAs(zones);
     }
     assertThat(listZones(topology, mirrors)).hasSameElementsAs(zones);
-    assertThat(MirrorAssignment.rankWorkers(topology, "a", 45)).doesNotContainAnyElementsOf(mirrors);
+    assertThat(MirrorAssignment.rankWorkers(topology, "a", 45))
+        .doesNotContainAnyElementsOf(mirrors);
   }
 
   private static List<String> listZones(Topology topology, List<String> nodeNames) {

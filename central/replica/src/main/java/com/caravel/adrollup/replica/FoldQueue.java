@@ -127,9 +127,9 @@ final class FoldQueue {
   }
 
   /**
-   * Returns {@link #getRequestBytes} of the backlog lane, in proportion to the backlog of groupName.
-   * With equal shares, the largest site's mirror would do all of the work at the end of a replay,
-   * and each memtable would hold a different hour of each site.
+   * Returns {@link #getRequestBytes} of the backlog lane, in proportion to the backlog of
+   * groupName. With equal shares, the largest site's mirror would do all of the work at the end of
+   * a replay, and each memtable would hold a different hour of each site.
    */
   int getBacklogRequestBytes(String groupName) {
     double share =

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,8 +76,7 @@ final class GroupSubscription {
    */
   boolean hasFreshWatermark() {
     Long watermarkMs = getWatermarkMs();
-    return watermarkMs != null
-        && watermarkMs >= reader.getFirstCheckpointMs();
+    return watermarkMs != null && watermarkMs >= reader.getFirstCheckpointMs();
   }
 
   /** Returns the last time at which the mirror could obtain checkpoints and batches. */
@@ -93,8 +91,7 @@ final class GroupSubscription {
 
   ReplicaStatus.Group createStatus() {
     long backlogBatchCount = reader.countBacklogBatches();
-    Coverage unavailable =
-        reader.getUnavailable();
+    Coverage unavailable = reader.getUnavailable();
     Coverage absent =
         peers.stream()
             .filter(PeerMonitor::isReachable)
@@ -152,8 +149,7 @@ final class GroupSubscription {
           .formatted(unsupported, context.environment().nodeName());
     }
     Long watermarkMs = getWatermarkMs();
-    long lastCheckpointMs =
-        reader.getLastCheckpointMs();
+    long lastCheckpointMs = reader.getLastCheckpointMs();
     boolean lagging =
         watermarkMs == null
             || lastCheckpointMs - watermarkMs > context.scaleTimeoutMs(NORMAL_LAG_MS);

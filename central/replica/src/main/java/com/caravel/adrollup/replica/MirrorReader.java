@@ -1,7 +1,5 @@
 package com.caravel.adrollup.replica;
 
-import com.caravel.adrollup.mirror.RemoteParts;
-import com.caravel.adrollup.transport.Timer;
 import com.caravel.adrollup.mirror.BatchRun;
 import com.caravel.adrollup.mirror.Checkpoint;
 import com.caravel.adrollup.mirror.Connectivity;
@@ -13,17 +11,16 @@ import com.caravel.adrollup.mirror.MirrorProtocol.FreshRequest;
 import com.caravel.adrollup.mirror.MirrorProtocol.FreshResponse;
 import com.caravel.adrollup.mirror.MirrorProtocol.ProbeResponse;
 import com.caravel.adrollup.mirror.MirrorSettings;
+import com.caravel.adrollup.mirror.RemoteParts;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Timer;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads one site group's batches and checkpoints from a mirror, on both lanes. Event loop
- * only.
- */
+/** Reads one site group's batches and checkpoints from a mirror, on both lanes. Event loop only. */
 final class MirrorReader {
   /** Added to a mirror's longest response delay; it bounds the failover from a paused mirror. */
   private static final long FRESH_TIMEOUT_MARGIN_MS = 750;
@@ -31,7 +28,10 @@ final class MirrorReader {
   private static final long BACKLOG_TIMEOUT_MARGIN_MS = 4_000;
   private static final long RETRY_DELAY_MS = 50;
 
-  /** The longest wait for workers before the next poll. A mirror takes a longer one for its own delay. */
+  /**
+   * The longest wait for workers before the next poll. A mirror takes a longer one for its own
+   * delay.
+   */
   private static final long MAX_POLL_DELAY_MS = 100;
 
   /** A replica that stays behind in the fresh lane for this long reads only from its peer. */
@@ -88,7 +88,8 @@ final class MirrorReader {
     this.antiEntropy = antiEntropy;
     selector = new MirrorSelector(context, group.name());
     freshParts = new PartReader(context, Lane.FRESH, this::addFreshBatches, this::resumeReading);
-    backlogParts = new PartReader(context, Lane.BACKLOG, this::addBacklogBatches, this::readBacklog);
+    backlogParts =
+        new PartReader(context, Lane.BACKLOG, this::addBacklogBatches, this::readBacklog);
     freshDrainedMs = context.getNowMs();
     backlogProgressMs = context.getNowMs();
   }
@@ -102,9 +103,7 @@ final class MirrorReader {
   }
 
   long countBacklogBatches() {
-    return known
-        .difference(context.getSettledCoverage())
-        .getBatchCount();
+    return known.difference(context.getSettledCoverage()).getBatchCount();
   }
 
   @Nullable String getProblem() {
@@ -169,11 +168,17 @@ final class MirrorReader {
     // A reader without room keeps polling, for checkpoints and to notice a failed mirror.
     boolean skips = skipsFreshBatches();
     int maxBytes =
-        antiEntropy.allowsFolding() && !skips && !awaitsFreshParts() ? foldQueue.getRequestBytes(Lane.FRESH) : 0;
+        antiEntropy.allowsFolding() && !skips && !awaitsFreshParts()
+            ? foldQueue.getRequestBytes(Lane.FRESH)
+            : 0;
     long startMs = context.getNowMs();
     var request =
         new FreshRequest(
-            group.name(), context.shardId(), skips ? cursor.skipToEnd() : cursor, base.id(), maxBytes);
+            group.name(),
+            context.shardId(),
+            skips ? cursor.skipToEnd() : cursor,
+            base.id(),
+            maxBytes);
     context.sendRequest(
         mirror,
         Lane.FRESH,
@@ -295,7 +300,9 @@ final class MirrorReader {
             .difference(unavailable)
             .limitRanges(MAX_REQUESTED_RANGE_COUNT)
             .union(missing.intersection(unavailable).limitRanges(MAX_REQUESTED_RANGE_COUNT));
-    var request = new BacklogRequest(group.name(), context.shardId(), requested, backlogParts.getOutstanding(), maxBytes);
+    var request =
+        new BacklogRequest(
+            group.name(), context.shardId(), requested, backlogParts.getOutstanding(), maxBytes);
     context.sendRequest(
         mirror,
         Lane.BACKLOG,
@@ -322,7 +329,8 @@ final class MirrorReader {
   /** Returns what the mirror must supply in the backlog lane. A peer's log costs no link. */
   private Coverage findMissing() {
     Coverage missing =
-        antiEntropy.adjustDemand(group.name(), known)
+        antiEntropy
+            .adjustDemand(group.name(), known)
             .difference(pending)
             .difference(freshParts.getOutstanding())
             .difference(backlogParts.getOutstanding())

@@ -18,9 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Chooses a replica's mirror for one site group: the best-ranked candidate among those with the best
- * access to the site, and of those, one that is neither slow nor stale. All replicas apply this
- * rule, so they converge on one mirror. Event loop only.
+ * Chooses a replica's mirror for one site group: the best-ranked candidate among those with the
+ * best access to the site, and of those, one that is neither slow nor stale. All replicas apply
+ * this rule, so they converge on one mirror. Event loop only.
  */
 final class MirrorSelector {
   private static final long PROBE_INTERVAL_MS = 500;

@@ -1,18 +1,19 @@
 package com.caravel.adrollup.replica;
 
-import java.util.ArrayList;
 import com.caravel.adrollup.mirror.BatchRun;
-import java.util.function.BiConsumer;
-import java.nio.ByteBuffer;
-import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.transport.Lane;
-import java.util.List;
-import com.caravel.adrollup.transport.Message;
-import org.jspecify.annotations.Nullable;
-import com.caravel.adrollup.mirror.WorkerProtocol.PartsResponse;
-import com.caravel.adrollup.mirror.WorkerProtocol.ReadPartsRequest;
 import com.caravel.adrollup.mirror.RemoteParts;
 import com.caravel.adrollup.mirror.WorkerProtocol;
+import com.caravel.adrollup.mirror.WorkerProtocol.PartsResponse;
+import com.caravel.adrollup.mirror.WorkerProtocol.ReadPartsRequest;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Gets the rows that one lane of a mirror has left at its workers. If a worker fails, the mirror
  * repeats the read, or else fetches the batches again. Event loop only.

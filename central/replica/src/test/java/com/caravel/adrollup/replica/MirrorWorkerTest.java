@@ -1,11 +1,11 @@
 package com.caravel.adrollup.replica;
 
-import java.util.Comparator;
-import java.util.List;
-import com.caravel.adrollup.mirror.MirrorSettings;
-import com.caravel.adrollup.model.settings.Settings;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.mirror.MirrorSettings;
+import com.caravel.adrollup.model.settings.Settings;
+import java.util.Comparator;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

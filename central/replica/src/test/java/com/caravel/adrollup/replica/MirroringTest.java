@@ -258,9 +258,7 @@ class MirroringTest {
 
   @Test
   void pollsUnreachableSiteFromThreeLiveCandidatesOnly() {
-    var fixture =
-        new ReplicationFixture(
-            9, 3, Settings.DEFAULTS);
+    var fixture = new ReplicationFixture(9, 3, Settings.DEFAULTS);
     fixture.simulation.getMachine(fixture.getCandidate(1)).kill();
     fixture.setLinkCut(true);
     fixture.simulation.runFor(10_000);
@@ -273,9 +271,7 @@ class MirroringTest {
   @ParameterizedTest
   @CsvSource({"2,5", "7,16"})
   void findsTheOnlyNodeThatReachesTheSite(int shardCount, int excludedRankCount) {
-    var fixture =
-        new ReplicationFixture(
-            10, shardCount, Settings.DEFAULTS);
+    var fixture = new ReplicationFixture(10, shardCount, Settings.DEFAULTS);
     List<String> excluded =
         IntStream.range(0, excludedRankCount).mapToObj(fixture::getCandidate).toList();
     String connected =

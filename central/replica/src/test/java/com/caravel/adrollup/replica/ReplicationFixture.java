@@ -152,8 +152,7 @@ final class ReplicationFixture {
 
   /** Returns the site's mirror candidate of the given rank. */
   String getCandidate(int rank) {
-    return MirrorAssignment.rankCandidates(
-            simulation.getTopology(), SITE, centralNodes.getFirst())
+    return MirrorAssignment.rankCandidates(simulation.getTopology(), SITE, centralNodes.getFirst())
         .get(rank);
   }
 

@@ -37,7 +37,7 @@ public record RunConfiguration(
             random.nextInt(3) == 0 ? 2 : 1,
             drawSettings(random)
                 .with(MirrorSettings.WORKER_MIN_SHARDS.key(), seed % 3 == 0 ? "1" : "100")
-.with(MirrorSettings.RATE_PER_CORE.key(), seed % 9 == 0 ? "1KiB" : "1B")
+                .with(MirrorSettings.RATE_PER_CORE.key(), seed % 9 == 0 ? "1KiB" : "1B")
                 .with(QuerySettings.STRIPED_QUERY_COST.key(), seed % 2 == 0 ? "0ms" : "1h"));
     List<Fault> faults = new ArrayList<>(availableFaults);
     Collections.shuffle(faults, random);
