@@ -45,7 +45,7 @@ final class SealCoordinator {
 
   private static final int MAX_ADOPTION_COUNT = 2;
 
-  /** While days are due, polls are this frequent, so that an adoption follows its build at once. */
+  /** While days are due or unsealed, polls are this frequent, so that a build follows the last row, and an adoption its build. */
   private static final long BUSY_POLL_INTERVAL_MS = 1_000;
 
   private final ReplicaContext context;
@@ -63,6 +63,7 @@ final class SealCoordinator {
 
   private int dueDayCount;
   private int sealedDayCount;
+private boolean hasUnsealedDay;
   private long buildCount;
   private long adoptionCount;
   private long invalidCount;
@@ -121,7 +122,7 @@ final class SealCoordinator {
     context
         .getLoop()
         .schedule(
-            Math.min(getPollIntervalMs(), dueDayCount > 0 ? BUSY_POLL_INTERVAL_MS : Long.MAX_VALUE),
+            Math.min(getPollIntervalMs(), dueDayCount > 0 || hasUnsealedDay ? BUSY_POLL_INTERVAL_MS : Long.MAX_VALUE),
             this::pollPeers);
   }
 
@@ -176,7 +177,8 @@ final class SealCoordinator {
   private void startTasks() {
     List<DayState> days = sealer.listDays();
     sealedDayCount = (int) days.stream().filter(day -> day.build() != null).count();
-    dueDayCount = (int) days.stream().filter(day -> day.reservedRows() != null).count();
+    hasUnsealedDay = sealedDayCount < days.size();
+dueDayCount = (int) days.stream().filter(day -> day.reservedRows() != null).count();
     List<Task> tasks = new ArrayList<>();
     for (DayState day : days.reversed()) {
       List<PeerDay> peers =

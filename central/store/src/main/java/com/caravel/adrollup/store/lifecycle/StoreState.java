@@ -132,10 +132,9 @@ final class StoreState {
     return ParallelTasks.withAllThreads(loop, this::checkUsable);
   }
 
-  /** Returns the limits of the current topology. For the event loop only. */
-  PeriodDigests getPeriodDigests() {
-    return periodDigests;
-  }
+  PeriodDigests getPeriodDigests() { return periodDigests; }
+
+/** Returns the limits of the current topology. For the event loop only. */
 
   StoreLimits getLimits() {
     if (!settings.equals(environment.settings())) {
