@@ -45,7 +45,10 @@ final class SealCoordinator {
 
   private static final int MAX_ADOPTION_COUNT = 2;
 
-  /** While days are due or unsealed, polls are this frequent, so that a build follows the last row, and an adoption its build. */
+  /**
+   * While days are due or unsealed, polls are this frequent, so that a build follows the last row,
+   * and an adoption its build.
+   */
   private static final long BUSY_POLL_INTERVAL_MS = 1_000;
 
   private final ReplicaContext context;
@@ -63,7 +66,7 @@ final class SealCoordinator {
 
   private int dueDayCount;
   private int sealedDayCount;
-private boolean hasUnsealedDay;
+  private boolean hasUnsealedDay;
   private long buildCount;
   private long adoptionCount;
   private long invalidCount;
@@ -122,7 +125,9 @@ private boolean hasUnsealedDay;
     context
         .getLoop()
         .schedule(
-            Math.min(getPollIntervalMs(), dueDayCount > 0 || hasUnsealedDay ? BUSY_POLL_INTERVAL_MS : Long.MAX_VALUE),
+            Math.min(
+                getPollIntervalMs(),
+                dueDayCount > 0 || hasUnsealedDay ? BUSY_POLL_INTERVAL_MS : Long.MAX_VALUE),
             this::pollPeers);
   }
 
@@ -178,7 +183,7 @@ private boolean hasUnsealedDay;
     List<DayState> days = sealer.listDays();
     sealedDayCount = (int) days.stream().filter(day -> day.build() != null).count();
     hasUnsealedDay = sealedDayCount < days.size();
-dueDayCount = (int) days.stream().filter(day -> day.reservedRows() != null).count();
+    dueDayCount = (int) days.stream().filter(day -> day.reservedRows() != null).count();
     List<Task> tasks = new ArrayList<>();
     for (DayState day : days.reversed()) {
       List<PeerDay> peers =

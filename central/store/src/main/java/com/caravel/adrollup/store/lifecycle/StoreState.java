@@ -132,10 +132,11 @@ final class StoreState {
     return ParallelTasks.withAllThreads(loop, this::checkUsable);
   }
 
-  PeriodDigests getPeriodDigests() { return periodDigests; }
+  PeriodDigests getPeriodDigests() {
+    return periodDigests;
+  }
 
-/** Returns the limits of the current topology. For the event loop only. */
-
+  /** Returns the limits of the current topology. For the event loop only. */
   StoreLimits getLimits() {
     if (!settings.equals(environment.settings())) {
       settings = environment.settings();

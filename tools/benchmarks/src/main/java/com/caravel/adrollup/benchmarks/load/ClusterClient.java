@@ -50,8 +50,9 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final int IDLE_POLL_COUNT = 2;
 
-/** A replica counts its due days once a second. */
-private static final int SEALED_POLL_COUNT = 6;
+  /** A replica counts its due days once a second. */
+  private static final int SEALED_POLL_COUNT = 6;
+
   private static final String NDJSON_TYPE = "application/x-ndjson";
 
   private final ClusterFile cluster;
@@ -197,32 +198,45 @@ private static final int SEALED_POLL_COUNT = 6;
   }
 
   /**
- * Waits until all acknowledged events are flushed and compacted, and have their rollups, seals and serving tables. That work would otherwise count for the next phase.
- */
-public void waitUntilCompacted(Duration timeout) throws IOException, InterruptedException, TimeoutException {
-waitUntilVisible(timeout);
-waitUntilStoresIdle(timeout);
-waitUntilZero(List.of("adrollup_seal_due_days", "adrollup_serving_pending_builds"), SEALED_POLL_COUNT, timeout);
-}
+   * Waits until all acknowledged events are flushed and compacted, and have their rollups, seals
+   * and serving tables. That work would otherwise count for the next phase.
+   */
+  public void waitUntilCompacted(Duration timeout)
+      throws IOException, InterruptedException, TimeoutException {
+    waitUntilVisible(timeout);
+    waitUntilStoresIdle(timeout);
+    waitUntilZero(
+        List.of("adrollup_seal_due_days", "adrollup_serving_pending_builds"),
+        SEALED_POLL_COUNT,
+        timeout);
+  }
 
-/** Waits until no replica has rows to flush or days to compact. */
-public void waitUntilStoresIdle(Duration timeout) throws IOException, InterruptedException, TimeoutException {
-waitUntilZero(List.of("adrollup_store_unflushed_rows", "adrollup_store_pending_days"), IDLE_POLL_COUNT, timeout);
-}
+  /** Waits until no replica has rows to flush or days to compact. */
+  public void waitUntilStoresIdle(Duration timeout)
+      throws IOException, InterruptedException, TimeoutException {
+    waitUntilZero(
+        List.of("adrollup_store_unflushed_rows", "adrollup_store_pending_days"),
+        IDLE_POLL_COUNT,
+        timeout);
+  }
 
-/** Waits until {@code pollCount} consecutive polls find all {@code gauges} of the central nodes at 0. */
-private void waitUntilZero(List<String> gauges, int pollCount, Duration timeout) throws IOException, InterruptedException, TimeoutException {
-long startNanos = System.nanoTime();
-int idleCount = 0;
-while (idleCount < pollCount) {
-ClusterMetrics metrics = readMetrics(NodeRole.CENTRAL);
-List<Double> sums = gauges.stream().map(metrics::getSum).toList();
-idleCount = sums.stream().allMatch(sum -> sum == 0) ? idleCount + 1 : 0;
-sleepUnlessExpired(startNanos, timeout, gauges + "=" + sums);
-}
-}
+  /**
+   * Waits until {@code pollCount} consecutive polls find all {@code gauges} of the central nodes at
+   * 0.
+   */
+  private void waitUntilZero(List<String> gauges, int pollCount, Duration timeout)
+      throws IOException, InterruptedException, TimeoutException {
+    long startNanos = System.nanoTime();
+    int idleCount = 0;
+    while (idleCount < pollCount) {
+      ClusterMetrics metrics = readMetrics(NodeRole.CENTRAL);
+      List<Double> sums = gauges.stream().map(metrics::getSum).toList();
+      idleCount = sums.stream().allMatch(sum -> sum == 0) ? idleCount + 1 : 0;
+      sleepUnlessExpired(startNanos, timeout, gauges + "=" + sums);
+    }
+  }
 
-@Override
+  @Override
   public void close() {
     clients.values().forEach(ApiClient::close);
   }
