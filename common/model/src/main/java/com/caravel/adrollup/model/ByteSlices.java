@@ -11,11 +11,29 @@ public final class ByteSlices {
   private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
 
-  private ByteSlices() {}
+  private static final int SHORT_COPY_BYTES = 3 * Long.BYTES;
+
+private ByteSlices() {}
 
   /** Returns the eight bytes at bytes[offset] as a little-endian integer. */
   public static long readWord(byte[] bytes, int offset) {
     return (long) WORD.get(bytes, offset);
+  }
+
+  /**
+   * Copies length bytes from source[start] to target[position], and may overwrite the bytes after
+   * them. For short ranges, three words cost less than a call of System.arraycopy.
+   */
+  public static void appendBytes(byte[] source, int start, int length, byte[] target, int position) {
+    if (length <= SHORT_COPY_BYTES
+        && start <= source.length - SHORT_COPY_BYTES
+        && position <= target.length - SHORT_COPY_BYTES) {
+      WORD.set(target, position, readWord(source, start));
+      WORD.set(target, position + Long.BYTES, readWord(source, start + Long.BYTES));
+      WORD.set(target, position + 2 * Long.BYTES, readWord(source, start + 2 * Long.BYTES));
+    } else {
+      System.arraycopy(source, start, target, position, length);
+    }
   }
 
   /** Returns the mask of a word's first byteCount bytes. byteCount may be outside [0, 8]. */

@@ -1,4 +1,6 @@
 package com.caravel.adrollup.model.batch;
+import java.util.Iterator;
+import java.util.ArrayList;
 
 import com.caravel.adrollup.model.topology.HashRange;
 import java.util.Arrays;
@@ -45,10 +47,9 @@ public final class BatchSplitter {
   public static List<Part> joinAndSplit(List<EventBatch> batches, List<HashRange> ranges) {
     EventBatch batch = BatchJoiner.joinBatches(batches);
     long[] positions = Arrays.stream(getRoutingHashes(batch)).map(hash -> hash >>> 32).toArray();
-    RowSelector selector = new RowSelector(batch);
-    Part[] parts = new Part[ranges.size()];
+    int[][] selections = new int[ranges.size()][];
     List<Integer> rangeIndexes =
-        IntStream.range(0, parts.length)
+        IntStream.range(0, selections.length)
             .boxed()
             .sorted(Comparator.comparingLong(index -> ranges.get(index).start()))
             .toList();
@@ -57,26 +58,35 @@ public final class BatchSplitter {
     int[] rows = new int[positions.length];
     // Selecting a block of ranges first takes about twice the square root of their number in
     // passes.
-    int blockSize = Math.max(MIN_BLOCK_SIZE, (int) Math.sqrt(parts.length));
-    for (int start = 0; start < parts.length; start += blockSize) {
-      List<Integer> block = rangeIndexes.subList(start, Math.min(parts.length, start + blockSize));
+    int blockSize = Math.max(MIN_BLOCK_SIZE, (int) Math.sqrt(selections.length));
+    for (int start = 0; start < selections.length; start += blockSize) {
+      List<Integer> block = rangeIndexes.subList(start, Math.min(selections.length, start + blockSize));
       HashRange bounds =
           new HashRange(
               ranges.get(block.getFirst()).start(),
               block.stream().mapToLong(index -> ranges.get(index).end()).max().orElseThrow());
       int blockRowCount = findRows(positions, allRows, allRows.length, bounds, blockRows);
       for (int index : block) {
-        int rowCount = findRows(positions, blockRows, blockRowCount, ranges.get(index), rows);
-        parts[index] =
-            new Part(
-                rowCount == positions.length ? batch : selector.selectRows(rows, rowCount),
-                countRowsByBatch(batches, rows, rowCount));
+        selections[index] =
+            Arrays.copyOf(rows, findRows(positions, blockRows, blockRowCount, ranges.get(index), rows));
       }
     }
-    return List.of(parts);
+    Iterator<EventBatch> subsets =
+        RowSelector.selectRows(
+                batch,
+                Arrays.stream(selections).filter(selection -> selection.length < positions.length).toList())
+            .iterator();
+    List<Part> parts = new ArrayList<>();
+    for (int[] selection : selections) {
+      parts.add(
+          new Part(
+              selection.length < positions.length ? subsets.next() : batch,
+              countRowsByBatch(batches, selection, selection.length)));
+    }
+    return parts;
   }
 
-  /** Counts how many of the ascending rows[0, rowCount) of their concatenation batches have. */
+/** Counts how many of the ascending rows[0, rowCount) of their concatenation batches have. */
   private static int[] countRowsByBatch(List<EventBatch> batches, int[] rows, int rowCount) {
     int[] rowCounts = new int[batches.size()];
     int startIndex = 0;

@@ -224,7 +224,7 @@ public final class EventBatch {
 
   /** Returns a batch of the rows rowIndexes[0, selectedRowCount), with only the tuples they use. */
   public EventBatch selectRows(int[] rowIndexes, int selectedRowCount) {
-    return new RowSelector(this).selectRows(rowIndexes, selectedRowCount);
+    return RowSelector.selectRows(this, List.of(Arrays.copyOf(rowIndexes, selectedRowCount))).getFirst();
   }
 
   public String getEventId(int row) {
