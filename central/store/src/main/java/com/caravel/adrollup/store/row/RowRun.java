@@ -38,7 +38,14 @@ public record RowRun(SortedRows source, int sectionId, int startRow, int endRow)
 
   /** Returns the runs whose section ids meet condition. */
   public static List<RowRun> selectRuns(List<RowRun> runs, IntPredicate condition) {
-    return runs.stream().filter(run -> condition.test(run.sectionId)).toList();
+    // Called several times for each section, where a stream would cost more than its rows.
+    List<RowRun> selected = new ArrayList<>();
+    for (RowRun run : runs) {
+      if (condition.test(run.sectionId)) {
+        selected.add(run);
+      }
+    }
+    return selected;
   }
 
   public static long countRows(List<RowRun> runs) {

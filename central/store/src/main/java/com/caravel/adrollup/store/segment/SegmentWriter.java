@@ -1,4 +1,6 @@
 package com.caravel.adrollup.store.segment;
+import java.util.stream.IntStream;
+import java.util.HashMap;
 
 import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.model.topology.HashRange;
@@ -110,17 +112,21 @@ public final class SegmentWriter {
   }
 
   private SegmentMetadata writeBody(List<RowRun> runs, ByteSink sink) throws IOException {
-    Map<Integer, List<RowRun>> runsByGroup =
-        runs.stream()
-            .collect(Collectors.groupingBy(run -> Sections.getCancellationGroup(run.sectionId())));
-    NavigableSet<Integer> sectionIds = new TreeSet<>();
-    runs.forEach(run -> addOutputSections(run.sectionId(), sectionIds));
+    Map<Integer, List<RowRun>> runsByGroup = new HashMap<>();
+    IntStream.Builder sectionIds = IntStream.builder();
+    for (RowRun run : runs) {
+      runsByGroup
+          .computeIfAbsent(Sections.getCancellationGroup(run.sectionId()), _ -> new ArrayList<>(1))
+          .add(run);
+      addOutputSections(run.sectionId(), sectionIds);
+    }
     table.startTable(sink);
-    for (int sectionId : sectionIds) {
+    for (int sectionId : sectionIds.build().sorted().distinct().toArray()) {
       writeSection(
           sectionId, runsByGroup.getOrDefault(Sections.getCancellationGroup(sectionId), List.of()));
     }
-    TableLocation rowLocation = table.finishTable();
+
+TableLocation rowLocation = table.finishTable();
     TableLocation sectionLocation =
         TableWriter.writeRows(sink, Segment.SECTION_COLUMN_COUNT, sectionEntries);
     long filterOffset = sink.getPosition();
@@ -152,7 +158,7 @@ public final class SegmentWriter {
    * Adds the sections that an input section can cause. A live row and a retraction of its body with
    * another time of saving become retimed.
    */
-  private static void addOutputSections(int inputSectionId, Set<Integer> target) {
+  private static void addOutputSections(int inputSectionId, IntStream.Builder target) {
     int group = Sections.getCancellationGroup(inputSectionId);
     target.add(group);
     if (Sections.isRetraction(inputSectionId)) {

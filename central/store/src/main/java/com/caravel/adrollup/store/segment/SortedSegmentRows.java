@@ -12,13 +12,22 @@ import java.util.Arrays;
 
 /** Reads whole rows of a segment. Not thread-safe. */
 final class SortedSegmentRows implements SortedRows {
+  /**
+   * Most sections are far smaller than a block. A shorter read that follows the previous one decodes
+   * the rest of its block, because the cost of a read is then mostly that of its columns' calls.
+   */
+  private static final int MAX_SHORT_READ_ROWS = 128;
+
   private final Segment segment;
   private final EventTable source;
   private final Table table;
   private final SegmentMetadata metadata;
   private final int idWordCount;
   private final ReadBuffers buffers;
-  private long[] words = new long[0];
+  private final RowBuffer bufferedRows;
+private int bufferedStartRow = Integer.MAX_VALUE;
+private int nextRow = -1;
+private long[] words = new long[0];
   private long[] timesMs = new long[0];
   private int[][] codes = new int[0][];
 
@@ -28,6 +37,7 @@ final class SortedSegmentRows implements SortedRows {
     metadata = segment.getMetadata();
     idWordCount = metadata.getIdWordCount();
     this.buffers = buffers;
+bufferedRows = new RowBuffer(idWordCount, 0);
     table = source.table();
   }
 
@@ -69,6 +79,31 @@ final class SortedSegmentRows implements SortedRows {
 
   @Override
   public void readRows(int startRow, int count, RowBuffer target) {
+    int blockEndRow = Math.min(table.getRowCount(), (startRow | (Table.BLOCK_ROW_COUNT - 1)) + 1);
+    if (startRow == nextRow
+        && count < MAX_SHORT_READ_ROWS
+        && startRow + count <= blockEndRow
+        && !isBuffered(startRow, count)) {
+      // A block that fails its checksum must not leave a part of its rows.
+      bufferedStartRow = Integer.MAX_VALUE;
+      decodeRows(startRow, blockEndRow - startRow, bufferedRows);
+      bufferedStartRow = startRow;
+    }
+    nextRow = startRow + count;
+    if (isBuffered(startRow, count)) {
+      target.setRowCount(0);
+      target.appendRows(bufferedRows, startRow - bufferedStartRow, count);
+    } else {
+      decodeRows(startRow, count, target);
+    }
+  }
+
+  private boolean isBuffered(int startRow, int count) {
+    return startRow >= bufferedStartRow
+        && startRow + count <= bufferedStartRow + bufferedRows.getRowCount();
+  }
+
+  private void decodeRows(int startRow, int count, RowBuffer target) {
     if (words.length < count) {
       words = new long[Math.max(count, 2 * words.length)];
       timesMs = new long[words.length];
