@@ -21,6 +21,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CompactionTest {
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
@@ -106,6 +108,65 @@ class CompactionTest {
 
     assertThat(fixture.await(fixture.getStore().compact()).segmentCount()).isEqualTo(2);
     fixture.assertContents(events);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 2", "16, 4"})
+  void dividesAFlushAfterFoldsHaveWaitedIfThereAreManyCores(
+      int coreCount, int expectedSegmentCount) {
+    StoreFixture fixture =
+        new StoreFixture(
+            1,
+            Settings.DEFAULTS
+                .with(StoreSettings.SEGMENT_ROWS.key(), "24000")
+                .with(StoreSettings.MEMTABLE_ROWS.key(), "250"),
+            loop ->
+                new ForwardingLoop(new SlowBackgroundLoop(loop, CompletableFuture::new)) {
+                  @Override
+                  public int getParallelism(WorkerPool pool) {
+                    return coreCount;
+                  }
+
+                  @Override
+                  public <T> CompletableFuture<T> offload(WorkerPool pool, Callable<T> task) {
+                    CompletableFuture<Boolean> start = new CompletableFuture<>();
+                    loop.schedule(pool == WorkerPool.DISK ? 500 : 0, () -> start.complete(true));
+                    return start.thenCompose(_ -> delegate.offload(pool, task));
+                  }
+                });
+    List<Event> events = createEvents(0, 1400, 1);
+
+    fixture.foldEvents(0, events.subList(0, 300));
+    fixture.foldEvents(1, events.subList(300, 1400));
+    fixture.await(fixture.getStore().flush());
+
+    assertThat(fixture.getStore().getStatus().segmentCount())
+        .isBetween(expectedSegmentCount, expectedSegmentCount + coreCount / 16);
+    fixture.assertContents(events);
+  }
+
+  /** The flushes of a replay by many senders span hours, so they are not dense. */
+  @Test
+  void keepsCubesFromTheFirstFlushOfAReplayThroughItsMerge() {
+    StoreFixture fixture =
+        new StoreFixture(
+            1,
+            Settings.DEFAULTS
+                .with(StoreSettings.SEGMENT_ROWS.key(), "20000")
+                .with(StoreSettings.ROLLUP_MIN_ROWS.key(), "1"));
+    ShardStore store = fixture.getStore();
+    for (int offset = 0; offset < 8; offset++) {
+      fixture.foldEvents(offset, createEvents(offset, 1100, 20_000));
+      fixture.await(store.flush());
+      for (int step = 0; step < 2000; step++) {
+        fixture.getSimulation().runFor(1);
+        if (offset > 0) {
+          assertThat(store.getStatus().rollupBytes()).as("offset=%d", offset).isPositive();
+        }
+      }
+    }
+
+    assertThat(store.getStatus().segmentCount()).isOne();
   }
 
   @Test

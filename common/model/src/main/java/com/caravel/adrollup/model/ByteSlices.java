@@ -13,7 +13,7 @@ public final class ByteSlices {
 
   private static final int SHORT_COPY_BYTES = 3 * Long.BYTES;
 
-private ByteSlices() {}
+  private ByteSlices() {}
 
   /** Returns the eight bytes at bytes[offset] as a little-endian integer. */
   public static long readWord(byte[] bytes, int offset) {
@@ -24,7 +24,8 @@ private ByteSlices() {}
    * Copies length bytes from source[start] to target[position], and may overwrite the bytes after
    * them. For short ranges, three words cost less than a call of System.arraycopy.
    */
-  public static void appendBytes(byte[] source, int start, int length, byte[] target, int position) {
+  public static void appendBytes(
+      byte[] source, int start, int length, byte[] target, int position) {
     if (length <= SHORT_COPY_BYTES
         && start <= source.length - SHORT_COPY_BYTES
         && position <= target.length - SHORT_COPY_BYTES) {

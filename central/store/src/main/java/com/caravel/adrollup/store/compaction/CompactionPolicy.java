@@ -53,7 +53,7 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows, boolean ha
   /** Segments below this share of maxSegmentRows, as a divisor, all count as equally large. */
   private static final int SMALLEST_TIER_DIVISOR = 1024;
 
-  /** Dense segments get a provisional cube once they have this many times minRollupRows. */
+  /** Segments get a provisional cube once they have this many times minRollupRows. */
   private static final int PROVISIONAL_ROW_FACTOR = 1024;
 
   private static final int MAX_MERGE_WIDTH = 64;
@@ -108,6 +108,7 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows, boolean ha
                 selectSegmentMerge(group, DENSE_GROWTH_FACTOR, triggerRowCount)
                     .map(CompactionPolicy::omitInputsWithoutCube))
         .or(() -> selectSegmentMerge(sparse, BUSY_GROWTH_FACTOR, maxSegmentRows))
+        .map(this::replaceProvisionalCubes)
         .or(
             () ->
                 selectFirst(
@@ -126,6 +127,7 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows, boolean ha
                             partitions, input -> input.rollups() == null && isDense(input))),
                     this::selectProvisionalCube))
         .or(() -> selectFirstCube(sparse, isOverdue))
+        .or(() -> selectProvisionalCube(filterPartitions(sparse, input -> input.rollups() == null)))
         .or(
             () ->
                 createCubeJob(
@@ -143,6 +145,21 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows, boolean ha
     return rowCount >= (long) PROVISIONAL_ROW_FACTOR * minRollupRows && rowCount <= maxSegmentRows
         ? Optional.of(new CompactionJob(inputs, CompactionJob.Kind.BUILD_PROVISIONAL_CUBE))
         : Optional.empty();
+  }
+
+  /**
+   * A large merge would get its first cube next. It builds that itself if its inputs have
+   * provisional ones, so that reports never go back to their raw rows.
+   */
+  private CompactionJob replaceProvisionalCubes(CompactionJob merge) {
+    long rowCount = Partition.countRows(merge.inputs());
+    return rowCount >= maxSegmentRows / FIRST_ROLLUP_DIVISOR
+            && 2
+                    * Partition.countRows(
+                        filterPartitions(merge.inputs(), input -> input.rollups() == null))
+                < rowCount
+        ? new CompactionJob(merge.inputs(), CompactionJob.Kind.MERGE_SEGMENTS)
+        : merge;
   }
 
   /**

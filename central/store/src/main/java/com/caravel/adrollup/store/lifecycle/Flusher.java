@@ -56,6 +56,10 @@ final class Flusher {
 
   private static final int MIN_DAYS_PER_TASK = 32;
 
+  // The segments of urgent tasks must be merged, which only a machine with many cores can afford.
+  private static final int CORES_PER_URGENT_TASK = 4;
+  private static final int MAX_URGENT_TASK_COUNT = 4;
+
   private static final int MAX_SAMPLE_COUNT = 4096;
 
   private record Task(WorkerPool pool, Callable<List<Partition>> writer) {}
@@ -66,6 +70,9 @@ final class Flusher {
   private Progress frozenProgress = Progress.EMPTY;
   private Retention requestedRetention = Retention.KEEP_ALL;
   private volatile @Nullable String writeError;
+
+  /** Whether folds would wait for a flush by one task. */
+  private volatile boolean isBehind;
 
   /** The number of advertisers that were purged before the frozen memtable got its first row. */
   private int frozenPurgedCount;
@@ -149,7 +156,7 @@ final class Flusher {
 
   /**
    * Flushes the frozen memtable. One that has grown behind a slow flush is written by several
-   * cores, but never in segments so small that they would be merged.
+   * cores.
    *
    * @return false if its files cannot be written, as on a full disk, so that it must be tried again
    */
@@ -288,14 +295,16 @@ final class Flusher {
       int purgedCount) {
     Dictionary dictionary = memtable.getDictionary();
     long rowCount = RowRun.countRows(runs);
-    double minTaskRows =
-        TASK_SIZE_MARGIN * state.getLimits().compactionPolicy().getLargeSegmentRows();
-    int taskCount =
-        Math.clamp(
-            (long) (rowCount / minTaskRows), 1, state.getLoop().getParallelism(WorkerPool.FOLD));
+
+    int taskCount = countTasks(rowCount);
+
     NavigableSet<Long> boundariesMs = SegmentBoundaries.findDenseRanges(runs);
     NavigableSet<Long> taskEndsMs =
         SegmentBoundaries.findQuantiles(runs, (int) Math.ceilDiv(rowCount, taskCount));
+    if (isBehind && taskCount > 1 && !boundariesMs.isEmpty()) {
+      // The files of late rows are then synced beside the others.
+      taskEndsMs.add(boundariesMs.first());
+    }
     taskEndsMs.add(Long.MAX_VALUE);
     boundariesMs.addAll(taskEndsMs);
     DigestAccumulator digests = new DigestAccumulator(boundariesMs);
@@ -322,6 +331,18 @@ final class Flusher {
               }));
     }
     return tasks;
+  }
+
+  /** Further tasks must write segments that need no merge, unless folds wait for flushes. */
+  private int countTasks(long rowCount) {
+    double largeRows =
+        TASK_SIZE_MARGIN * state.getLimits().compactionPolicy().getLargeSegmentRows();
+    int parallelism = state.getLoop().getParallelism(WorkerPool.FOLD);
+    int maxUrgentCount =
+        isBehind ? Math.clamp(parallelism / CORES_PER_URGENT_TASK, 1, MAX_URGENT_TASK_COUNT) : 1;
+    return Math.max(
+        Math.clamp((long) (rowCount / largeRows), 1, parallelism),
+        Math.clamp((long) (2 * MAX_URGENT_TASK_COUNT * rowCount / largeRows), 1, maxUrgentCount));
   }
 
   /**
@@ -420,6 +441,14 @@ final class Flusher {
         .thenApply(
             _ -> {
               Partition.listFiles(partitions).forEach(DataFile::release);
+              // If the next memtable is half full after an urgent flush, one task would be too
+              // slow.
+              isBehind =
+                  state
+                      .getView()
+                      .active()
+                      .getMemtable()
+                      .isFull(state.getLimits().maxMemtableRows() / (isBehind ? 2 : 1));
               flushCount.incrementAndGet();
               flushListener.accept(partitions);
               return true;

@@ -38,6 +38,9 @@ final class FoldExecutor {
   /** Each task loads the frequent dictionary entries into another core's cache. */
   private static final int MAX_TASK_COUNT = 8;
 
+  /** A backlog keeps all tasks of a step busy, and must leave most cores to reports. */
+  private static final int CORES_PER_TASK = 3;
+
   private static final int MAX_LOGGED_CONFLICTS_PER_SECOND = 10;
 
   private record Outcome(
@@ -139,7 +142,9 @@ final class FoldExecutor {
   }
 
   private int getMaxTaskCount() {
-    return Math.min(MAX_TASK_COUNT, state.getLoop().getParallelism(WorkerPool.FOLD));
+    return Math.min(
+        MAX_TASK_COUNT,
+        Math.ceilDiv(state.getLoop().getParallelism(WorkerPool.FOLD), CORES_PER_TASK));
   }
 
   private static <T> List<T> concatenateLists(List<List<T>> lists) {

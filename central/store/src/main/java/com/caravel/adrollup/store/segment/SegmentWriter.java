@@ -1,6 +1,4 @@
 package com.caravel.adrollup.store.segment;
-import java.util.stream.IntStream;
-import java.util.HashMap;
 
 import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.model.topology.HashRange;
@@ -23,14 +21,13 @@ import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,7 +123,7 @@ public final class SegmentWriter {
           sectionId, runsByGroup.getOrDefault(Sections.getCancellationGroup(sectionId), List.of()));
     }
 
-TableLocation rowLocation = table.finishTable();
+    TableLocation rowLocation = table.finishTable();
     TableLocation sectionLocation =
         TableWriter.writeRows(sink, Segment.SECTION_COLUMN_COUNT, sectionEntries);
     long filterOffset = sink.getPosition();

@@ -13,8 +13,9 @@ import java.util.Arrays;
 /** Reads whole rows of a segment. Not thread-safe. */
 final class SortedSegmentRows implements SortedRows {
   /**
-   * Most sections are far smaller than a block. A shorter read that follows the previous one decodes
-   * the rest of its block, because the cost of a read is then mostly that of its columns' calls.
+   * Most sections are far smaller than a block. A shorter read that follows the previous one
+   * decodes the rest of its block, because the cost of a read is then mostly that of its columns'
+   * calls.
    */
   private static final int MAX_SHORT_READ_ROWS = 128;
 
@@ -25,9 +26,9 @@ final class SortedSegmentRows implements SortedRows {
   private final int idWordCount;
   private final ReadBuffers buffers;
   private final RowBuffer bufferedRows;
-private int bufferedStartRow = Integer.MAX_VALUE;
-private int nextRow = -1;
-private long[] words = new long[0];
+  private int bufferedStartRow = Integer.MAX_VALUE;
+  private int nextRow = -1;
+  private long[] words = new long[0];
   private long[] timesMs = new long[0];
   private int[][] codes = new int[0][];
 
@@ -37,7 +38,7 @@ private long[] words = new long[0];
     metadata = segment.getMetadata();
     idWordCount = metadata.getIdWordCount();
     this.buffers = buffers;
-bufferedRows = new RowBuffer(idWordCount, 0);
+    bufferedRows = new RowBuffer(idWordCount, 0);
     table = source.table();
   }
 

@@ -1,10 +1,10 @@
 package com.caravel.adrollup.model.batch;
-import java.util.Iterator;
-import java.util.ArrayList;
 
 import com.caravel.adrollup.model.topology.HashRange;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -60,7 +60,8 @@ public final class BatchSplitter {
     // passes.
     int blockSize = Math.max(MIN_BLOCK_SIZE, (int) Math.sqrt(selections.length));
     for (int start = 0; start < selections.length; start += blockSize) {
-      List<Integer> block = rangeIndexes.subList(start, Math.min(selections.length, start + blockSize));
+      List<Integer> block =
+          rangeIndexes.subList(start, Math.min(selections.length, start + blockSize));
       HashRange bounds =
           new HashRange(
               ranges.get(block.getFirst()).start(),
@@ -68,13 +69,16 @@ public final class BatchSplitter {
       int blockRowCount = findRows(positions, allRows, allRows.length, bounds, blockRows);
       for (int index : block) {
         selections[index] =
-            Arrays.copyOf(rows, findRows(positions, blockRows, blockRowCount, ranges.get(index), rows));
+            Arrays.copyOf(
+                rows, findRows(positions, blockRows, blockRowCount, ranges.get(index), rows));
       }
     }
     Iterator<EventBatch> subsets =
         RowSelector.selectRows(
                 batch,
-                Arrays.stream(selections).filter(selection -> selection.length < positions.length).toList())
+                Arrays.stream(selections)
+                    .filter(selection -> selection.length < positions.length)
+                    .toList())
             .iterator();
     List<Part> parts = new ArrayList<>();
     for (int[] selection : selections) {
@@ -86,7 +90,7 @@ public final class BatchSplitter {
     return parts;
   }
 
-/** Counts how many of the ascending rows[0, rowCount) of their concatenation batches have. */
+  /** Counts how many of the ascending rows[0, rowCount) of their concatenation batches have. */
   private static int[] countRowsByBatch(List<EventBatch> batches, int[] rows, int rowCount) {
     int[] rowCounts = new int[batches.size()];
     int startIndex = 0;

@@ -224,7 +224,8 @@ public final class EventBatch {
 
   /** Returns a batch of the rows rowIndexes[0, selectedRowCount), with only the tuples they use. */
   public EventBatch selectRows(int[] rowIndexes, int selectedRowCount) {
-    return RowSelector.selectRows(this, List.of(Arrays.copyOf(rowIndexes, selectedRowCount))).getFirst();
+    return RowSelector.selectRows(this, List.of(Arrays.copyOf(rowIndexes, selectedRowCount)))
+        .getFirst();
   }
 
   public String getEventId(int row) {

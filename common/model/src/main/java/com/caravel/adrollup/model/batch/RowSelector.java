@@ -1,12 +1,11 @@
 package com.caravel.adrollup.model.batch;
-import java.util.function.Function;
-import com.caravel.adrollup.model.ByteSlices;
 
+import com.caravel.adrollup.model.ByteSlices;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Measure;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Copies subsets of one batch's rows, renumbering tuples without hashing. It copies each column for
@@ -35,7 +34,8 @@ final class RowSelector {
       int[] codeMapping = new int[source.getTuples(group).getTupleCount()];
       for (Target target : targets) {
         target.tables.add(
-            selectTuples(source, group, target.rows, codeMapping, target.columns.requireCodes(group)));
+            selectTuples(
+                source, group, target.rows, codeMapping, target.columns.requireCodes(group)));
       }
     }
     return targets.stream()
@@ -82,7 +82,11 @@ final class RowSelector {
    *     between calls.
    */
   private static TupleTable selectTuples(
-      EventBatch source, DimensionGroup group, int[] rowIndexes, int[] codeMapping, int[] targetCodes) {
+      EventBatch source,
+      DimensionGroup group,
+      int[] rowIndexes,
+      int[] codeMapping,
+      int[] targetCodes) {
     int[] sourceCodes = source.getCodes(group);
     int[] usedCodes = new int[targetCodes.length + 1];
     // A declared dimension's default keeps code 0.
@@ -112,7 +116,7 @@ final class RowSelector {
         offsets);
   }
 
-/** Concatenates the slices indexes[0, targetOffsets.length - 1), and fills targetOffsets. */
+  /** Concatenates the slices indexes[0, targetOffsets.length - 1), and fills targetOffsets. */
   private static byte[] gatherSlices(
       byte[] bytes, int[] offsets, int[] indexes, int[] targetOffsets) {
     int sliceCount = targetOffsets.length - 1;
@@ -122,7 +126,12 @@ final class RowSelector {
     }
     byte[] target = new byte[targetOffsets[sliceCount]];
     for (int slice = 0; slice < sliceCount; slice++) {
-      ByteSlices.appendBytes(bytes, offsets[indexes[slice]], targetOffsets[slice + 1] - targetOffsets[slice], target, targetOffsets[slice]);
+      ByteSlices.appendBytes(
+          bytes,
+          offsets[indexes[slice]],
+          targetOffsets[slice + 1] - targetOffsets[slice],
+          target,
+          targetOffsets[slice]);
     }
     return target;
   }
