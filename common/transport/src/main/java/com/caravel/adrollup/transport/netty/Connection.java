@@ -37,7 +37,7 @@ abstract sealed class Connection extends SimpleChannelInboundHandler<ByteBuf>
     super(ByteBuf.class);
     this.limits = limits;
     this.directory = directory;
-    queue = new FrameQueue(limits.maxQueuedBytes());
+    queue = new FrameQueue(limits.maxQueuedBytes(), limits.queueBudget());
   }
 
   /** Called before any frame is sent or received. Throwing refuses the peer. */
@@ -99,6 +99,7 @@ abstract sealed class Connection extends SimpleChannelInboundHandler<ByteBuf>
   final void close(Throwable cause) {
     if (!closed) {
       closed = true;
+      queue.close();
       if (channel != null) {
         var _ = channel.close();
       }

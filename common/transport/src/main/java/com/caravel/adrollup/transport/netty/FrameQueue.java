@@ -26,9 +26,12 @@ final class FrameQueue {
 
   private final long maxBytes;
   private final SequencedSet<Entry> entries = new LinkedHashSet<>();
+  private final QueueBudget budget;
   private long byteCount;
+  private boolean closed;
 
-  FrameQueue(long maxBytes) {
+  FrameQueue(long maxBytes, QueueBudget budget) {
+    this.budget = budget;
     this.maxBytes = maxBytes;
   }
 
@@ -39,7 +42,7 @@ final class FrameQueue {
       throw new IOException(
           "Message has %d bytes, but the limit is %d".formatted(length, Frame.MAX_CONTENT_BYTES));
     }
-    if (byteCount >= maxBytes) {
+    if (byteCount >= maxBytes || !budget.admitsMessage(byteCount)) {
       throw new IOException("The outbound queue is full with %d bytes".formatted(byteCount));
     }
     return addFrame(type, requestId, content);
@@ -63,14 +66,14 @@ final class FrameQueue {
             .flip();
     Entry entry = new Entry(Unpooled.wrappedBuffer(parts));
     entries.add(entry);
-    byteCount += entry.bytes.readableBytes();
+    addBytes(entry.bytes.readableBytes());
     return entry;
   }
 
   /** Drops entry, unless part of it has been sent. */
   void removeIfUnsent(Entry entry) {
     if (entry.bytes.readerIndex() == 0 && entries.remove(entry)) {
-      byteCount -= entry.bytes.readableBytes();
+      addBytes(-entry.bytes.readableBytes());
     }
   }
 
@@ -82,10 +85,21 @@ final class FrameQueue {
   ByteBuf takeChunk() {
     ByteBuf bytes = entries.getFirst().bytes;
     ByteBuf chunk = bytes.readRetainedSlice(Math.min(CHUNK_BYTES, bytes.readableBytes()));
-    byteCount -= chunk.readableBytes();
+    addBytes(-chunk.readableBytes());
     if (!bytes.isReadable()) {
       entries.removeFirst();
     }
     return chunk;
+  }
+
+  /** Takes this queue out of the budget, because its frames will never leave. */
+  void close() {
+    budget.addBytes(closed ? 0 : -byteCount);
+    closed = true;
+  }
+
+  private void addBytes(long addedBytes) {
+    byteCount += addedBytes;
+    budget.addBytes(closed ? 0 : addedBytes);
   }
 }

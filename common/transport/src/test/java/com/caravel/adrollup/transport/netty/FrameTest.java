@@ -17,9 +17,28 @@ import org.junit.jupiter.api.Test;
 
 class FrameTest {
   @Test
+  void refusesOnlyLongQueuesWhileAllTogetherExceedTheirBudget() throws IOException {
+    QueueBudget budget = new QueueBudget(4 << 20);
+    List<ByteBuffer> content = List.of(ByteBuffer.allocate(2 << 20));
+    FrameQueue stalled = new FrameQueue(Long.MAX_VALUE, budget);
+    FrameQueue other = new FrameQueue(Long.MAX_VALUE, budget);
+    stalled.addMessage(Frame.Type.RESPONSE, 1, content);
+    stalled.addMessage(Frame.Type.RESPONSE, 2, content);
+
+    other.addMessage(Frame.Type.RESPONSE, 1, content);
+    assertThatThrownBy(() -> other.addMessage(Frame.Type.RESPONSE, 2, content))
+        .hasMessageContaining("queue is full");
+
+    stalled.close();
+    stalled.addMessage(Frame.Type.RESPONSE, 3, content);
+    other.addMessage(Frame.Type.RESPONSE, 2, content);
+    assertThat(other.size()).isEqualTo(2);
+  }
+
+  @Test
   void reassemblesFramesFromArbitraryFragments() throws IOException {
     Random random = new Random(1);
-    FrameQueue queue = new FrameQueue(Long.MAX_VALUE);
+    FrameQueue queue = new FrameQueue(Long.MAX_VALUE, new QueueBudget(Long.MAX_VALUE));
     List<Frame> expectedFrames = new ArrayList<>();
     for (int requestId = 0; requestId < 100; requestId++) {
       byte[] content = new byte[random.nextInt(1 << random.nextInt(19))];
@@ -45,7 +64,7 @@ class FrameTest {
 
   @Test
   void finishesAFrameWhoseRequestExpiresMidway() throws IOException {
-    FrameQueue queue = new FrameQueue(1);
+    FrameQueue queue = new FrameQueue(1, new QueueBudget(Long.MAX_VALUE));
     FrameQueue.Entry entry =
         queue.addMessage(Frame.Type.REQUEST, 1, List.of(ByteBuffer.allocate(1 << 20)));
     queue.takeChunk();
@@ -58,7 +77,7 @@ class FrameTest {
     Map.of(0, "magic=", 2, "formatVersion=127", 3, "type=127", 12, "length=")
         .forEach(
             (position, expectedMessage) -> {
-              FrameQueue queue = new FrameQueue(1);
+              FrameQueue queue = new FrameQueue(1, new QueueBudget(Long.MAX_VALUE));
               queue.addFrame(Frame.Type.PING, 0, List.of());
               ByteBuf header = Unpooled.copiedBuffer(queue.takeChunk()).setByte(position, 127);
               assertThatThrownBy(() -> new FrameDecoder().decodeNext(header))
