@@ -126,16 +126,18 @@ final class AntiEntropy {
 
   /** Returns the batches of group that mirrors should supply, given those that its mirror knows. */
   Coverage adjustDemand(String group, Coverage known) {
-    Coverage demand = known.union(getPeerCoverage().filterByGroup(group));
-    return state instanceof Running(RowRepair repair, Purpose purpose)
-            && purpose == Purpose.MISSED_ROWS
-        ? demand.difference(repair.getCoverage())
-        : demand;
+    return known.union(getPeerCoverage().filterByGroup(group)).difference(getRepairCoverage());
   }
 
-  /** Returns the batches that a running row repair is expected to supply. */
+  /**
+   * Returns the batches that only a running row repair should supply. A repair of stalled batches
+   * also copies all others that are missing, but they would hold their watermarks until its end.
+   */
   Coverage getRepairCoverage() {
-    return state instanceof Running(RowRepair repair, _) ? repair.getCoverage() : Coverage.EMPTY;
+    return state instanceof Running(RowRepair repair, Purpose purpose)
+            && purpose == Purpose.MISSED_ROWS
+        ? repair.getCoverage()
+        : Coverage.EMPTY;
   }
 
   /** Starts a repair if one is needed. */

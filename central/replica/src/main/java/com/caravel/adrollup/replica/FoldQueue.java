@@ -86,6 +86,8 @@ final class FoldQueue {
   private final LaneQueue backlogQueue;
   private final Map<String, Long> backlogSizesByGroup = new HashMap<>();
   private final DecodingSpeed decodingSpeed = new DecodingSpeed();
+  private final BacklogLimiter backlogLimiter;
+  private boolean backlogDelayed;
   private Coverage queued = Coverage.EMPTY;
   private Coverage deferred = Coverage.EMPTY;
   private Set<Long> damagedDays = Set.of();
@@ -104,6 +106,7 @@ final class FoldQueue {
     this.handoffLog = handoffLog;
     this.context = context;
     this.watermarks = watermarks;
+    backlogLimiter = new BacklogLimiter(context);
     maxQueuedBytes = Math.clamp(budgetBytes / 8, 1, 64 << 20);
     freshQueue = new LaneQueue(Math.min(budgetBytes / 3, MAX_ACTIVE_BYTES));
     backlogQueue = new LaneQueue(freshQueue.maxActiveBytes / 2);
@@ -115,6 +118,11 @@ final class FoldQueue {
     return getQueue(lane).queuedBytes < maxQueuedBytes
         ? maxQueuedBytes / Math.max(MIN_REQUESTS_PER_QUEUE, groupCount)
         : 0;
+  }
+
+  /** Thread-safe. */
+  BacklogLimiter getBacklogLimiter() {
+    return backlogLimiter;
   }
 
   DecodingSpeed getDecodingSpeed() {
@@ -252,7 +260,9 @@ final class FoldQueue {
   }
 
   private void startTasks(LaneQueue queue) {
-    while (!queue.tasks.isEmpty() && queue.activeBytes < queue.maxActiveBytes) {
+    while (!queue.tasks.isEmpty()
+        && queue.activeBytes < queue.maxActiveBytes
+        && (queue == freshQueue || admitBacklogTask())) {
       Task task = queue.tasks.remove();
       queue.queuedBytes -= task.content().getSizeBytes();
       queue.activeBytes += task.activeBytes();
@@ -279,6 +289,28 @@ final class FoldQueue {
       queue.waiters.clear();
       waiters.forEach(Runnable::run);
     }
+  }
+
+  /** Returns whether the next backlog task may start now. If not, it starts later by itself. */
+  private boolean admitBacklogTask() {
+    long delayMs = backlogLimiter.computeDelayMs();
+    if (delayMs == 0) {
+      backlogLimiter.recordRows(
+          backlogQueue.tasks.element().content().frames().stream()
+              .mapToLong(FoldQueue::countRows)
+              .sum());
+    } else if (!backlogDelayed) {
+      backlogDelayed = true;
+      context
+          .getLoop()
+          .schedule(
+              delayMs,
+              () -> {
+                backlogDelayed = false;
+                startTasks(backlogQueue);
+              });
+    }
+    return delayMs == 0;
   }
 
   /** The backlog yields to compaction before fresh batches have to. */

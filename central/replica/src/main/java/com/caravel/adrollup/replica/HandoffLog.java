@@ -194,8 +194,12 @@ final class HandoffLog {
       }
     }
     if (memoryBytes > getMaxMemoryBytes()) {
-      // The disk does not keep up. The peer needs a row repair, which also supplies earlier blocks.
-      removeBlocks(fileCount + (blocks.size() - fileCount + 1) / 2);
+      // The files stay, so that the gap is only as large as it must be.
+      int endIndex = fileCount + (blocks.size() - fileCount + 1) / 2;
+      LOGGER.warn(
+          "The disk does not keep up with the handoff log; dropping {} blocks that a peer may lack",
+          endIndex - fileCount);
+      removeBlocks(fileCount, endIndex);
     }
   }
 
@@ -259,7 +263,11 @@ final class HandoffLog {
   }
 
   private void removeBlocks(int blockCount) {
-    for (int index = 0; index < blockCount; index++) {
+    removeBlocks(0, blockCount);
+  }
+
+  private void removeBlocks(int startIndex, int endIndex) {
+    for (int index = startIndex; index < endIndex; index++) {
       HandoffBlock block = blocks.get(index);
       if (index < fileCount) {
         fileBytes -= block.getSizeBytes();
@@ -269,7 +277,7 @@ final class HandoffLog {
       coverage = coverage.difference(block.getCoverage());
       block.deleteFile();
     }
-    fileCount = Math.max(0, fileCount - blockCount);
-    blocks.subList(0, blockCount).clear();
+    fileCount -= Math.min(endIndex, fileCount) - Math.min(startIndex, fileCount);
+    blocks.subList(startIndex, endIndex).clear();
   }
 }

@@ -267,7 +267,8 @@ final class MirrorReader {
     if (closed || mirror.equals(backlogMirror) || !antiEntropy.allowsFolding()) {
       return;
     }
-    Coverage missing = handoff.isActive() ? Coverage.EMPTY : findMissing();
+    Coverage missing =
+        handoff.isActive() ? findMissing().intersection(handoff.getGaps()) : findMissing();
     foldQueue.setBacklogSize(group.name(), missing.getBatchCount());
     // One empty request tells the mirror to keep no chunk for a replica that reads from its peer.
     if (missing.isEmpty() && !(handoff.isActive() && hasBacklogDemand)) {

@@ -128,6 +128,7 @@ final class ReplicaNode {
 
   /** Thread-safe. */
   StoreSnapshot pinSnapshot() {
+    foldQueue.getBacklogLimiter().recordQuery();
     return context.store().pinSnapshot(watermarks::limitWatermarkMs);
   }
 
@@ -171,6 +172,7 @@ final class ReplicaNode {
     peersByNode.values().forEach(peer -> peer.runMaintenance(this::updateRecovery));
     subscriptionsByGroup.values().forEach(GroupSubscription::runMaintenance);
     foldQueue.resumeDeferred();
+    foldQueue.getBacklogLimiter().runMaintenance();
     snapshotServer.runMaintenance();
     releaseReporter.runMaintenance();
     retentionEnforcer.runMaintenance();

@@ -26,7 +26,13 @@ public final class ReplicaSettings {
           "0B",
           "Heap for the batches that a replica has yet to fold; at most 4% of the heap, which 0 selects. Applies at a node's start.");
 
-  public static final List<Setting<?>> ALL = List.of(PEER_REPAIR_LAG, HANDOFF_SIZE, FOLD_MEMORY);
+  public static final Setting<Long> BACKLOG_RATE_PER_CORE =
+      Setting.ofLong(
+          "replica_backlog_rate_per_core",
+          48_000,
+          "Backlog events that a replica folds per second and core while it answers 15 or more queries a second; 0 is no limit.");
+  public static final List<Setting<?>> ALL =
+      List.of(BACKLOG_RATE_PER_CORE, PEER_REPAIR_LAG, HANDOFF_SIZE, FOLD_MEMORY);
 
   private ReplicaSettings() {}
 

@@ -68,9 +68,15 @@ final class ReplicationFixture {
 
   /** Assigns zones to the central nodes in turn. */
   ReplicationFixture(long seed, int shardCount, Settings settings, List<String> zones) {
+    this(seed, shardCount, settings, zones, List.of(SITE));
+  }
+
+  /** Sites other than {@link #SITE} have no latency, and get only bursts of writes. */
+  ReplicationFixture(
+      long seed, int shardCount, Settings settings, List<String> zones, List<String> sites) {
     Topology topology =
         Simulation.createZonedTopology(
-            List.of(SITE), shardCount, settings.with(LogSettings.DISK_RESERVE.key(), "0B"), zones);
+            sites, shardCount, settings.with(LogSettings.DISK_RESERVE.key(), "0B"), zones);
     simulation = new Simulation(seed, topology);
     siteNodes = topology.getGroup(SITE).nodes();
     centralNodes = topology.getCentralNodes().stream().map(NodeSpec::name).toList();
@@ -86,7 +92,7 @@ final class ReplicationFixture {
   void startNode(String nodeName) {
     NodeEnvironment environment = simulation.getMachine(nodeName).start();
     environments.put(nodeName, environment);
-    if (siteNodes.contains(nodeName)) {
+    if (!centralNodes.contains(nodeName)) {
       logs.put(nodeName, new SiteLog(environment));
       simulation.await(getLog(nodeName).start());
     } else {
@@ -251,8 +257,12 @@ final class ReplicationFixture {
   }
 
   void writeBurst(int batchCount) {
+    writeBurst(siteNodes.getFirst(), batchCount);
+  }
+
+  void writeBurst(String nodeName, int batchCount) {
     for (int index = 0; index < batchCount; index++) {
-      writeBatch(getLog(siteNodes.getFirst()));
+      writeBatch(getLog(nodeName));
     }
   }
 
