@@ -11,6 +11,9 @@ import java.util.concurrent.TimeoutException;
 
 /** Reads and changes the log through a quorum of the voters. Event loop only. */
 final class MetadataClient {
+  /** A poll ends with its quorum, so only a request that would fail waits this long. */
+  private static final long QUORUM_TIMEOUT_MS = 4_000;
+
   private static final long SUBMIT_TIMEOUT_MS = 6_000;
   private static final long RETRY_DELAY_MS = 100;
   private static final long PING_INTERVAL_MS = 500;
@@ -57,7 +60,9 @@ final class MetadataClient {
 
   /** Returns false if change conflicts. After a failure, it may be applied now or later. */
   CompletableFuture<Boolean> submitChange(Change change) {
-    return pollVoters(MetadataProtocol.STRAGGLER_TIMEOUT_MS)
+    // Of two voters, a quorum has both.
+    boolean hasSpareVoter = replica.getHead().selectVoters(environment.topology()).size() > LogHead.QUORUM_SIZE;
+    return pollVoters(hasSpareVoter ? MetadataProtocol.STRAGGLER_TIMEOUT_MS : 0)
         .thenCompose(poll -> sendChange(poll, change));
   }
 
@@ -151,8 +156,7 @@ final class MetadataClient {
             environment,
             known,
             nodeNames,
-            poll -> hasQuorum(poll, poll.getNewestHead()),
-            stragglerTimeoutMs)
+            poll -> hasQuorum(poll, poll.getNewestHead()), stragglerTimeoutMs, QUORUM_TIMEOUT_MS)
         .thenCompose(
             poll -> poll.learnNewestHead(replica, environment.nodeName()).thenApply(_ -> poll))
         .thenCompose(

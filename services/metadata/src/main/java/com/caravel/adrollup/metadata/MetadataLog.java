@@ -29,6 +29,9 @@ public final class MetadataLog {
   /** Bounds the wait for a voter that answers but cannot vote, as on a full disk. */
   private static final long MAX_JOIN_TIME_MS = 10_000;
 
+  /** The same for a suspended voter, while which no other voter may stop. */
+  private static final long MAX_REINSTATEMENT_TIME_MS = 60_000;
+
   /**
    * What this node knows of the log.
    *
@@ -53,7 +56,8 @@ public final class MetadataLog {
   private final MetadataClient client;
   private final CacheUpdater cache;
   private final VoterMonitor voterMonitor;
-  private volatile long joinDeadlineMs = Long.MAX_VALUE;
+  private volatile long caughtUpTimeMs = Long.MAX_VALUE;
+  private volatile boolean joined;
 
   /**
    * Opens the log on disk, and serves it to peers. Blocks.
@@ -106,7 +110,12 @@ public final class MetadataLog {
 
   /** Returns whether a rolling restart may continue with the next node. */
   public boolean hasJoined() {
-    return voterMonitor.hasJoined() || environment.clock().getMonotonicMs() > joinDeadlineMs;
+    long timeoutMs = voterMonitor.isSuspended() ? MAX_REINSTATEMENT_TIME_MS : MAX_JOIN_TIME_MS;
+    long sinceMs = caughtUpTimeMs;
+    if (voterMonitor.hasJoined() || (sinceMs != Long.MAX_VALUE && environment.clock().getMonotonicMs() - sinceMs > timeoutMs)) {
+ joined = true;
+}
+    return joined;
   }
 
   public Status getStatus() {
@@ -243,7 +252,7 @@ public final class MetadataLog {
   private CompletableFuture<?> catchUp() {
     return cache
         .refreshCache()
-        .thenRun(() -> joinDeadlineMs = environment.clock().getMonotonicMs() + MAX_JOIN_TIME_MS);
+        .thenRun(() -> caughtUpTimeMs = environment.clock().getMonotonicMs());
   }
 
   private boolean hasUnimportedDocuments() {

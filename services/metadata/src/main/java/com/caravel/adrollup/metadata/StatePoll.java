@@ -1,4 +1,12 @@
 package com.caravel.adrollup.metadata;
+import com.caravel.adrollup.transport.Futures;
+
+import java.util.concurrent.TimeoutException;
+
+import java.util.TreeSet;
+
+import java.util.Set;
+
 
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -16,18 +24,22 @@ import java.util.function.Predicate;
  *
  * @param knownHead this node's head at that time
  * @param problems why each of the other polled nodes has no state
+ * @param stoppedNodes those of them whose calls failed without a timeout
  */
 record StatePoll(
     LogHead knownHead,
     Map<String, MetadataProtocol.NodeState> states,
-    Map<String, String> problems) {
+    Map<String, String> problems, Set<String> stoppedNodes) {
   /** Polls nodeNames; see {@link QuorumCall#callNodes}. Event loop only. */
   static CompletableFuture<StatePoll> pollNodes(
       NodeEnvironment environment,
       LogHead knownHead,
-      List<String> nodeNames,
-      Predicate<StatePoll> isSufficient,
-      long stragglerTimeoutMs) {
+      List<String> nodeNames, Predicate<StatePoll> isSufficient, long stragglerTimeoutMs) {
+    return pollNodes(environment, knownHead, nodeNames, isSufficient, stragglerTimeoutMs, MetadataProtocol.REQUEST_TIMEOUT_MS);
+  }
+
+  static CompletableFuture<StatePoll> pollNodes(NodeEnvironment environment, LogHead knownHead, List<String> nodeNames, Predicate<StatePoll> isSufficient, long stragglerTimeoutMs, long timeoutMs) {
+    Set<String> stoppedNodes = new TreeSet<>();
     var request = new MetadataProtocol.StateRequest(knownHead.index(), /* requestsMerge= */ false);
     return QuorumCall.callNodes(
             environment.loop(),
@@ -37,11 +49,14 @@ record StatePoll(
                     environment,
                     nodeName,
                     MetadataProtocol.GET_STATE,
-                    request,
-                    MetadataProtocol.REQUEST_TIMEOUT_MS),
-            states -> isSufficient.test(new StatePoll(knownHead, states, Map.of())),
+                    request, timeoutMs).whenComplete((_, failure) -> {
+ if (failure != null && !(Futures.unwrap(failure) instanceof TimeoutException)) {
+   stoppedNodes.add(nodeName);
+ }
+}),
+            states -> isSufficient.test(new StatePoll(knownHead, states, Map.of(), Set.of())),
             stragglerTimeoutMs)
-        .thenApply(call -> new StatePoll(knownHead, call.getResponses(), call.getProblems()));
+        .thenApply(call -> new StatePoll(knownHead, call.getResponses(), call.getProblems(), stoppedNodes));
   }
 
   LogHead getNewestHead() {

@@ -1,4 +1,6 @@
 package com.caravel.adrollup.metadata;
+import com.caravel.adrollup.transport.Futures;
+
 
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.HashMap;
@@ -18,6 +20,9 @@ import org.slf4j.LoggerFactory;
 final class VoterMonitor {
   static final long SUSPENSION_DELAY_MS = 15_000;
 
+  /** A peer whose polls time out for a shorter time may only be slow. */
+  private static final long PEER_WAIT_MS = 5_000;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(VoterMonitor.class);
 
   private final NodeEnvironment environment;
@@ -25,6 +30,7 @@ final class VoterMonitor {
   private final MetadataClient client;
   private final Map<String, Long> failureStartTimesMs = new HashMap<>();
   private volatile boolean joined;
+  private volatile boolean suspended;
 
   VoterMonitor(NodeEnvironment environment, MetadataReplica replica, MetadataClient client) {
     this.environment = environment;
@@ -38,6 +44,11 @@ final class VoterMonitor {
    */
   boolean hasJoined() {
     return joined;
+  }
+
+  /** Returns whether this node should be a voter, but is none. Thread-safe. */
+  boolean isSuspended() {
+    return suspended;
   }
 
   CompletableFuture<?> checkVoters() {
@@ -61,10 +72,14 @@ final class VoterMonitor {
     boolean canAllVote = poll.selectAvailable(reachable).equals(reachable);
     boolean hasExpectedVoters = head.selectVoters(environment.topology()).equals(reachable);
     boolean isCandidate = candidates.contains(environment.nodeName());
+    boolean hasStoppedPeer =
+        poll.stoppedNodes().stream().anyMatch(candidates::contains)
+            || failureStartTimesMs.values().stream().anyMatch(startMs -> nowMs - startMs >= PEER_WAIT_MS);
     joined |=
-        !reachable.equals(candidates)
+        hasStoppedPeer
             || (head.hasImported(environment.nodeName())
-                && (!isCandidate || (canAllVote && hasExpectedVoters)));
+                && (!isCandidate || (reachable.equals(candidates) && canAllVote && hasExpectedVoters)));
+    suspended = isCandidate && !head.selectVoters(environment.topology()).contains(environment.nodeName());
     if (!isCandidate
         || hasExpectedVoters
         || !canAllVote
@@ -75,8 +90,11 @@ final class VoterMonitor {
     }
     return client
         .submitChange(new Change.SetVoters(reachable))
-        .thenApply(
-            applied -> {
+        .whenComplete((_, failure) -> {
+  if (failure != null) {
+    LOGGER.warn("Cannot change to voters={}: {}", reachable, Futures.unwrap(failure).toString());
+  }
+}).thenApply(applied -> {
               // Nodes that disagree about a peer change the voters once per delay at most.
               failureStartTimesMs.clear();
               if (applied) {

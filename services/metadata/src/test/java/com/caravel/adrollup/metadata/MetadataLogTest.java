@@ -146,6 +146,20 @@ class MetadataLogTest {
   }
 
   @Test
+  void suspendedVoterIsNotReadyBecauseAPeerIsBrieflySlow() {
+    startCluster(1);
+    killNode("central-3");
+    cluster.simulation.runFor(VoterMonitor.SUSPENSION_DELAY_MS + 3_000);
+    cluster.simulation.getMachine("central-2").setPaused(true);
+    cluster.simulation.getScheduler().schedule(3_000, () -> cluster.simulation.getMachine("central-2").setPaused(false));
+
+    cluster.startNode("central-3");
+    cluster.simulation.runUntil(cluster.getLog("central-3")::hasJoined, 10_000);
+
+    assertThat(cluster.getLog("central-3").getStatus().voters()).isEqualTo(VOTERS);
+  }
+
+  @Test
   void cutOffVoterNeitherReadsNorWrites() {
     startCluster(1);
     cluster

@@ -33,7 +33,7 @@ record AuditCoordinator(
    */
   void auditLogs(Coverage folded, boolean full) throws IOException, InterruptedException {
     Coverage selected = full ? folded : selectUnaudited(folded);
-    SiteLogs logs = new SiteLogs(environment, client.silenceTimeoutMs());
+    SiteLogs logs = new SiteLogs(environment, client.detector(), client.silenceTimeoutMs());
     if (full) {
       for (SiteGroup group : logs.findUnreachableGroups(_ -> true)) {
         run.addError(

@@ -30,7 +30,7 @@ final class LogAudit {
     environment = client.environment();
     this.assigned = assigned;
     this.state = state;
-    logs = new SiteLogs(environment, client.silenceTimeoutMs());
+    logs = new SiteLogs(environment, client.detector(), client.silenceTimeoutMs());
     replicas = new AuditedReplicas(client, state);
   }
 

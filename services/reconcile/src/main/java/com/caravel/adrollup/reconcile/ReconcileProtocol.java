@@ -1,4 +1,6 @@
 package com.caravel.adrollup.reconcile;
+import java.util.Set;
+
 
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
@@ -28,8 +30,12 @@ final class ReconcileProtocol {
   /** Starts or polls the audit of batches. */
   record AuditRequest(long taskId, Coverage batches, long silenceTimeoutMs) {}
 
-  /** Asks for the replica's watermarks, and whether it has verified all of ranges. */
-  record CheckRequest(List<TimeRange> ranges) {}
+  /**
+   * Asks for the replica's watermarks, and whether it has verified all of ranges.
+   *
+   * @param laggingReplicas see {@link FailureDetector#recordStatementPoll}
+   */
+  record CheckRequest(List<TimeRange> ranges, Set<String> laggingReplicas, List<String> timedOutSiteNodes) {}
 
   /**
    * Describes one snapshot. {@link VerifiedContents} defines sourceBatches.

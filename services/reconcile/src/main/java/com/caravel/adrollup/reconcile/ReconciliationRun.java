@@ -1,4 +1,12 @@
 package com.caravel.adrollup.reconcile;
+import org.jspecify.annotations.Nullable;
+
+import java.util.function.BooleanSupplier;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+import com.caravel.adrollup.transport.Clock;
+
 
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -27,6 +35,7 @@ record ReconciliationRun(
     TimeRange range,
     RunKind kind) {
   private static final int MAX_PASS_COUNT = 3;
+  private static final long MIN_STRAGGLER_WAIT_MS = 3_000;
 
   private record ShardResult(boolean clean, Coverage sourceBatches) {}
 
@@ -58,7 +67,8 @@ record ReconciliationRun(
           name ->
               results.put(
                   name,
-                  runPass(name, passKind, verifiedReplicas.containsAll(shard.getPeers(name)))));
+                  runPass(name, passKind, verifiedReplicas.containsAll(shard.getPeers(name)),
+                      () -> shard.getPeers(name).stream().allMatch(peer -> hasPassed(results.get(peer))))));
       boolean clean = results.values().stream().allMatch(result -> result.differences().isEmpty());
       results.forEach(
           (name, result) -> {
@@ -83,13 +93,36 @@ record ReconciliationRun(
     }
   }
 
-  private TaskStatus runPass(String replicaName, RunKind passKind, boolean peersAreVerified)
+  private static boolean hasPassed(@Nullable TaskStatus result) {
+    return result != null && result.error() == null && result.differences().isEmpty();
+  }
+
+  /**
+   * A replica with a new disk must recount everything, so a statement waits for it only twice as
+   * long as for its peers. The pass then continues without this run.
+   */
+  private TaskStatus runPass(
+      String replicaName, RunKind passKind, boolean peersAreVerified, BooleanSupplier havePeersPassed)
       throws InterruptedException {
+    Clock clock = client.environment().clock();
+    long startMs = clock.getMonotonicMs();
+    AtomicLong deadlineMs = new AtomicLong();
     return client.runTask(
         replicaName,
         ReconcileProtocol.PASS,
         new ReconcileProtocol.PassRequest(
             client.environment().random().nextLong(), range, passKind, peersAreVerified),
-        status -> state.recordPassStatus(replicaName, status));
+        status -> {
+          state.recordPassStatus(replicaName, status);
+          long nowMs = clock.getMonotonicMs();
+          if (deadlineMs.get() == 0 || !havePeersPassed.getAsBoolean()) {
+            deadlineMs.set(nowMs + Math.max(MIN_STRAGGLER_WAIT_MS, nowMs - startMs));
+          } else if (nowMs > deadlineMs.get()
+              && (kind == RunKind.STATEMENT || (kind == RunKind.SCHEDULED && client.detector().isStatementWaiting()))
+              && !status.finished()
+              && status.differences().isEmpty()) {
+            throw StatementGate.createError("the pass is much slower than those of the peers");
+          }
+        });
   }
 }

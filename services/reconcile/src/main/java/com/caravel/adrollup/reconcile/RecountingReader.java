@@ -38,6 +38,7 @@ final class RecountingReader implements ReconciledView.Reader {
   private static final long AUDIT_TIMEOUT_MS = 40_000;
 
   private static final long AUDIT_POLL_INTERVAL_MS = 250;
+  private static final long SITE_POLL_INTERVAL_MS = 2_000;
 
   private final StatementGate gate;
   private final QueryService queries;
@@ -102,7 +103,7 @@ final class RecountingReader implements ReconciledView.Reader {
             new TimeRange(query.fromMs(), query.toMs()),
             scope.minPosition(),
             scope.minWatermarkMsByGroup(),
-            scope.getExpiredDayNodes());
+            scope.getExpiredDayNodes(), Set.copyOf(scope.responsesByNode().keySet()));
     return StatementGate.awaitQuery(
         queries.runQuery(
             query,
@@ -160,32 +161,29 @@ final class RecountingReader implements ReconciledView.Reader {
       throws IOException, InterruptedException {
     Clock clock = client.environment().clock();
     long startMs = clock.getMonotonicMs();
-    long deadlineMs = startMs + AUDIT_TIMEOUT_MS;
+    // Giving up discards a long recount, and the next one has later batches to audit.
+    long timeoutMs =
+        usesBackgroundQueries
+            ? Math.max(AUDIT_TIMEOUT_MS, client.environment().settings().getMillis(QuerySettings.BACKGROUND_QUERY_TIMEOUT))
+            : AUDIT_TIMEOUT_MS;
+    long nextSitePollMs = startMs + SITE_POLL_INTERVAL_MS;
     while (true) {
       ReconciledView.Sources sources = gate.findSources(scope, batchesByNode);
       if (sources != null) {
         return sources;
       }
       ServiceException refusal = gate.startReconciliation(scope.range());
-      if (clock.getMonotonicMs() >= deadlineMs) {
-        if (!canExtendAuditWait(deadlineMs - startMs)) {
+      if (clock.getMonotonicMs() - startMs >= timeoutMs) {
+        throw refusal;
+      } else if (clock.getMonotonicMs() >= nextSitePollMs) {
+        // No audit can end once a further site is cut off.
+        if (!scope.cutOffGroups().containsAll(gate.fetchPosition().cutOffGroups())) {
           throw refusal;
         }
-        deadlineMs += AUDIT_TIMEOUT_MS;
+        nextSitePollMs = clock.getMonotonicMs() + SITE_POLL_INTERVAL_MS;
       }
       client.environment().threads().sleep(AUDIT_POLL_INTERVAL_MS);
     }
-  }
-
-  /**
-   * Giving up discards a long recount, and the next one has later batches to audit. But no audit
-   * can end once a further site is cut off.
-   */
-  private boolean canExtendAuditWait(long elapsedMs) throws IOException, InterruptedException {
-    return usesBackgroundQueries
-        && elapsedMs
-            < client.environment().settings().getMillis(QuerySettings.BACKGROUND_QUERY_TIMEOUT)
-        && scope.cutOffGroups().containsAll(gate.fetchPosition().cutOffGroups());
   }
 
   /** The comparisons say nothing about the snapshots of a node whose rows were repaired since. */

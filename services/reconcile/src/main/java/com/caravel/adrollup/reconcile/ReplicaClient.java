@@ -23,6 +23,9 @@ record ReplicaClient(NodeEnvironment environment, FailureDetector detector, long
   <Q, R> R callReplica(String nodeName, Endpoint<Q, R> endpoint, Message<Q> request)
       throws InterruptedException {
     for (long waitedMs = 0; ; waitedMs += ReconcileProtocol.POLL_INTERVAL_MS) {
+      if (!endpoint.equals(ReconcileProtocol.AUDIT)) {
+        detector.checkNotLagging(nodeName);
+      }
       try {
         var response =
             environment

@@ -77,7 +77,11 @@ final class ReplicaReconciler implements AutoCloseable {
             audits.pollTask(request.body().taskId(), state -> runAudit(request.body(), state)));
     registerHandler(
         ReconcileProtocol.TAKE_FOLD_SUM,
-        (_, _) -> replica.getStore().takeFoldSum().thenApply(Message::of));
+        (_, _) -> {
+ // The sum of a replica that is catching up would have few of the audited batches.
+ replica.pinSnapshot().close();
+ return replica.getStore().takeFoldSum().thenApply(Message::of);
+});
     registerHandler(ReconcileProtocol.UNION, (_, request) -> uniteBatch(request));
     registerHandler(
         ReconcileProtocol.FIND_ABSENT,
@@ -87,7 +91,10 @@ final class ReplicaReconciler implements AutoCloseable {
                 snapshot -> snapshot.findAbsentBodies(ProbeCodec.decodeProbes(request.payload()))));
     registerHandler(
         ReconcileProtocol.CHECK,
-        (_, request) -> readSnapshot(snapshot -> checkRanges(snapshot, request.body().ranges())));
+        (_, request) -> {
+ detector.recordStatementPoll(request.body());
+ return readSnapshot(snapshot -> checkRanges(snapshot, request.body().ranges()));
+});
     registerHandler(
         ReconcileProtocol.DIGESTS,
         (_, request) ->
@@ -150,6 +157,7 @@ final class ReplicaReconciler implements AutoCloseable {
   }
 
   private SnapshotRecount.Result recountSnapshot(SnapshotRecount recount, StoreSnapshot snapshot) {
+    SnapshotCheck.checkNode(environment.nodeName(), recount.nodes());
     checkExpiredDays(recount.range(), recount.expiredDayNodes());
     SnapshotRecount.Result result =
         recount.recountSnapshot(environment, snapshot, verified, segments);

@@ -12,6 +12,6 @@ public enum RunKind {
   FULL;
 
   long getSilenceTimeoutMs() {
-    return this == STATEMENT ? StatementGate.SILENCE_TIMEOUT_MS : ReconcileProtocol.TIMEOUT_MS;
+    return this == STATEMENT ? StatementGate.NODE_TIMEOUT_MS : ReconcileProtocol.TIMEOUT_MS;
   }
 }

@@ -1,4 +1,8 @@
 package com.caravel.adrollup.reconcile;
+import java.util.concurrent.TimeoutException;
+
+import com.caravel.adrollup.transport.Timer;
+
 
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogClient;
@@ -38,12 +42,19 @@ final class SiteLogs {
   /** Allows for a new connection over a slow link. */
   private static final long MIN_TIMEOUT_MS = 2_000;
 
+  /** While a statement waits, this is also the wait for a node whose last request has timed out. */
+  private static final long CHECK_INTERVAL_MS = 250;
+
+  /** The same wait for a position, which decides whether a statement lists a site as cut off. */
+  private static final long REPEATED_POSITION_TIMEOUT_MS = 1_000;
+
   private record Response(String siteNode, @Nullable Inventory inventory) {}
 
   /** The batches contain all that the groups, except cutOffGroups, have acknowledged. */
   record Position(Coverage batches, List<SiteGroup> cutOffGroups) {}
 
   private final NodeEnvironment environment;
+  private final FailureDetector detector;
   private final List<SiteGroup> groups;
   private final List<SiteGroup> reportedGroups;
   private final long timeoutMs;
@@ -55,8 +66,10 @@ final class SiteLogs {
   private final Set<String> requestedNodes = new HashSet<>();
   private final BlockingQueue<Response> responses = new LinkedBlockingQueue<>();
   private int responseCount;
+  private boolean fetchesPosition;
 
-  SiteLogs(NodeEnvironment environment, long timeoutMs) {
+  SiteLogs(NodeEnvironment environment, FailureDetector detector, long timeoutMs) {
+ this.detector = detector;
     this.environment = environment;
     this.timeoutMs = Math.max(timeoutMs, MIN_TIMEOUT_MS);
     Topology topology = environment.topology();
@@ -94,7 +107,8 @@ final class SiteLogs {
    * @throws ServiceException UNAVAILABLE if two nodes of a group answer, but may lack batches
    */
   Position fetchPosition(DiskRegistry disks) throws InterruptedException {
-    Map<String, Boolean> completenessByNode = new HashMap<>();
+    fetchesPosition = true;
+ Map<String, Boolean> completenessByNode = new HashMap<>();
     Predicate<SiteGroup> hasQuorum =
         group ->
             group.nodes().stream()
@@ -210,9 +224,34 @@ final class SiteLogs {
   private void requestInventory(String siteNode) {
     if (requestedNodes.add(siteNode)) {
       var _ =
-          Futures.composeOn(environment.loop(), () -> logClient.getInventory(siteNode, timeoutMs))
+          Futures.composeOn(environment.loop(), () -> fetchInventory(siteNode))
               .whenComplete((inventory, _) -> responses.add(new Response(siteNode, inventory)));
     }
+  }
+
+  /** The request continues after a shortened wait, so that a late answer restores the timeout. */
+  private CompletableFuture<Inventory> fetchInventory(String siteNode) {
+    CompletableFuture<Inventory> result =
+        logClient.getInventory(siteNode, timeoutMs)
+            .whenComplete((_, failure) -> detector.recordSiteResponse(siteNode, failure != null && Futures.unwrap(failure) instanceof TimeoutException))
+            .copy();
+    scheduleTimeoutCheck(siteNode, result, CHECK_INTERVAL_MS);
+    return result;
+  }
+
+  private void scheduleTimeoutCheck(String siteNode, CompletableFuture<?> result, long elapsedMs) {
+    Runnable check = () -> {
+      boolean hasTimedOut = detector.hasSiteNodeTimedOut(siteNode);
+      if (fetchesPosition
+          ? hasTimedOut && elapsedMs >= REPEATED_POSITION_TIMEOUT_MS
+          : detector.isStatementWaiting() && (hasTimedOut || elapsedMs >= StatementGate.SITE_TIMEOUT_MS)) {
+        result.completeExceptionally(new TimeoutException("node=" + siteNode));
+      } else {
+        scheduleTimeoutCheck(siteNode, result, elapsedMs + CHECK_INTERVAL_MS);
+      }
+    };
+    Timer timer = environment.loop().schedule(CHECK_INTERVAL_MS, check);
+    var _ = result.whenComplete((_, _) -> timer.cancel());
   }
 
   private List<Inventory> listInventories(SiteGroup group) {

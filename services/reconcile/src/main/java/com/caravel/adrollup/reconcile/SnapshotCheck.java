@@ -16,21 +16,28 @@ import java.util.Set;
  * @param minPosition the batches that the reachable sites had acknowledged before the request, and
  *     those of the other sites that are billed
  * @param expiredDayNodes the replicas that may supply expired days
+ * @param nodes the replicas that had verified the range when the view was opened
  */
 record SnapshotCheck(
     TimeRange range,
     Coverage acceptedBatches,
     Coverage minPosition,
     Map<String, Long> minWatermarkMsByGroup,
-    Set<String> expiredDayNodes)
-    implements SnapshotOperation.Read<Empty> {
-  Empty checkSnapshot(StoreSnapshot snapshot, VerifiedContents verified) {
+    Set<String> expiredDayNodes, Set<String> nodes) implements SnapshotOperation.Read<Boolean> {
+  /**
+   * Returns false if the rows have changed. That is no refusal, because the peers receive the same
+   * events, and the query would end by waiting for one that is down.
+   */
+  boolean checkSnapshot(StoreSnapshot snapshot, VerifiedContents verified) {
     checkPosition(snapshot, minPosition, minWatermarkMsByGroup);
-    if (!verified.containsRange(snapshot, range)
-        || !acceptedBatches.containsAll(verified.getSourceBatches(snapshot))) {
-      throw StatementGate.createError("the replica's rows have changed since they were verified");
+    return verified.containsRange(snapshot, range)
+        && acceptedBatches.containsAll(verified.getSourceBatches(snapshot));
+  }
+
+  static void checkNode(String nodeName, Set<String> nodes) {
+    if (!nodes.contains(nodeName)) {
+      throw StatementGate.createError("the replica lags, or has not verified the period");
     }
-    return new Empty();
   }
 
   static void checkPosition(
@@ -42,7 +49,7 @@ record SnapshotCheck(
   }
 
   @Override
-  public Empty mergeResults(List<Empty> results) {
-    return new Empty();
+  public Boolean mergeResults(List<Boolean> results) {
+ return !results.contains(false);
   }
 }

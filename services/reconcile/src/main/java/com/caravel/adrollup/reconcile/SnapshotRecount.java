@@ -17,12 +17,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param minPosition as in {@link SnapshotCheck}
  * @param expiredDayNodes as in {@link SnapshotCheck}
+ * @param nodes the replicas that may recount
  */
 record SnapshotRecount(
     TimeRange range,
     Coverage minPosition,
     Map<String, Long> minWatermarkMsByGroup,
-    Set<String> expiredDayNodes)
+    Set<String> expiredDayNodes, Set<String> nodes)
     implements SnapshotOperation.Read<SnapshotRecount.Result> {
 
   /**

@@ -48,10 +48,12 @@ public final class StatementGate {
   /**
    * The time for which a statement, and a run that it starts, wait for a node that answers nothing.
    */
-  static final long SILENCE_TIMEOUT_MS = 1_000;
+  static final long NODE_TIMEOUT_MS = 1_000;
+
+  /** The time after which a statement lists a site as cut off. */
+  static final long SITE_TIMEOUT_MS = 5_000;
 
   private static final int QUORUM = 2;
-  private static final long TIMEOUT_MS = 5_000;
   private static final long RETRY_AFTER_MS = 1_000;
   private static final long WATERMARK_POLL_INTERVAL_MS = 50;
 
@@ -62,7 +64,8 @@ public final class StatementGate {
   private final Reconciler reconciler;
   private final QueryService queries;
   private final DiskRegistry disks;
-  private final SnapshotOperation<SnapshotCheck, Empty> checkOperation;
+  private final ReplicaPoller poller;
+  private final SnapshotOperation<SnapshotCheck, Boolean> checkOperation;
   private final SnapshotOperation<SnapshotRecount, SnapshotRecount.Result> recountOperation;
 
   public StatementGate(
@@ -74,17 +77,19 @@ public final class StatementGate {
     this.environment = environment;
     this.reconciler = reconciler;
     this.queries = queries;
+    poller = new ReplicaPoller(environment, reconciler.getFailureDetector());
     EventLoop loop = environment.loop();
     checkOperation =
         new SnapshotOperation<>(
             "check_reconciled",
             SnapshotCheck.class,
-            Empty.class,
+            Boolean.class,
             loop,
             task ->
                 loop.haltOnFailure(loop.offload(WorkerPool.DISK, Executors.callable(task, true))),
             (check, snapshot) -> {
-              reconciler.checkExpiredDays(check.range(), check.expiredDayNodes());
+              SnapshotCheck.checkNode(environment.nodeName(), check.nodes());
+ reconciler.checkExpiredDays(check.range(), check.expiredDayNodes());
               return check.checkSnapshot(snapshot, reconciler.getVerifiedContents());
             });
     queries.registerOperation(checkOperation);
@@ -96,8 +101,8 @@ public final class StatementGate {
    * Waits for the events that the reachable sites have acknowledged, and opens a view of ranges.
    *
    * @param billed what the preceding statement has read, which a restored shard can lack
-   * @throws ServiceException UNAVAILABLE unless ranges are closed; every replica that answers, and
-   *     at least two of each shard, has verified them or can recount their changes; and all
+   * @throws ServiceException UNAVAILABLE unless ranges are closed; two replicas of
+   *     each shard have verified them or can recount their changes; and all
    *     readable log batches behind them are audited
    */
   public ReconciledView openView(List<TimeRange> ranges, ReadPosition billed)
@@ -119,12 +124,13 @@ public final class StatementGate {
     Map<String, ReconcileProtocol.CheckResponse> responsesByNode =
         pollReplicas(topology, List.of(span));
     checkBilledBatches(topology, billed, cutOffGroups, responsesByNode);
+    // Like a stopped replica, one that has yet to verify span, as on a new disk, is not read.
+    responsesByNode.values().removeIf(response -> !response.verified() && !response.recountable());
     Coverage minPosition =
         position.batches().union(selectCutOff(topology, billed.common(), cutOffGroups));
     Collection<ReconcileProtocol.CheckResponse> responses = responsesByNode.values();
-    if (!responses.stream().allMatch(response -> response.verified() || response.recountable())
-        || !topology.getActiveShards().stream()
-            .allMatch(shard -> hasExpiredDayQuorum(shard, responsesByNode))) {
+    if (!topology.getActiveShards().stream()
+            .allMatch(shard -> hasVerifiedQuorum(shard, responsesByNode))) {
       throw startReconciliation(span);
     }
     ViewScope scope =
@@ -146,7 +152,7 @@ public final class StatementGate {
                 this,
                 queries,
                 recountOperation,
-                new ReplicaClient(environment, reconciler.getFailureDetector(), SILENCE_TIMEOUT_MS),
+                new ReplicaClient(environment, reconciler.getFailureDetector(), NODE_TIMEOUT_MS),
                 scope),
         sources,
         listSites(cutOffGroups),
@@ -155,7 +161,7 @@ public final class StatementGate {
   }
 
   SiteLogs.Position fetchPosition() throws IOException, InterruptedException {
-    return new SiteLogs(environment, TIMEOUT_MS).fetchPosition(disks);
+    return new SiteLogs(environment, reconciler.getFailureDetector(), SITE_TIMEOUT_MS).fetchPosition(disks);
   }
 
   public QueryService getQueryService() {
@@ -181,7 +187,7 @@ public final class StatementGate {
     }
   }
 
-  private static boolean hasExpiredDayQuorum(
+  private static boolean hasVerifiedQuorum(
       Shard shard, Map<String, ReconcileProtocol.CheckResponse> responsesByNode) {
     return shard.replicas().stream()
             .flatMap(name -> Stream.ofNullable(responsesByNode.get(name)))
@@ -296,37 +302,9 @@ public final class StatementGate {
         watermarkMsByGroup);
   }
 
-  /** Returns the responses by replica, or throws unless two replicas of each shard answer. */
-  Map<String, ReconcileProtocol.CheckResponse> pollReplicas(
-      Topology topology, List<TimeRange> ranges) throws InterruptedException {
-    var request = Message.of(new ReconcileProtocol.CheckRequest(ranges));
-    Map<String, CompletableFuture<Message<ReconcileProtocol.CheckResponse>>> calls =
-        new HashMap<>();
-    for (Shard shard : topology.getActiveShards()) {
-      for (String name : shard.replicas()) {
-        calls.put(
-            name,
-            environment
-                .rpc()
-                .call(name, Lane.CONTROL, ReconcileProtocol.CHECK, request, TIMEOUT_MS));
-      }
-    }
-    Map<String, ReconcileProtocol.CheckResponse> responses = new HashMap<>();
-    for (var call : calls.entrySet()) {
-      try {
-        responses.put(
-            call.getKey(),
-            reconciler
-                .getFailureDetector()
-                .awaitResponse(call.getKey(), call.getValue(), SILENCE_TIMEOUT_MS)
-                .body());
-      } catch (ServiceException | CompletionException _) {
-        // The replica counts toward no quorum, and SnapshotCheck keeps its unverified rows unread.
-      }
-    }
-
-    topology.getActiveShards().forEach(shard -> checkQuorum(shard, responses::containsKey));
-    return responses;
+  /** See {@link ReplicaPoller#pollReplicas}. */
+  Map<String, ReconcileProtocol.CheckResponse> pollReplicas(Topology topology, List<TimeRange> ranges) throws InterruptedException {
+    return poller.pollReplicas(topology, ranges);
   }
 
   /**
@@ -338,7 +316,7 @@ public final class StatementGate {
     Coverage batches = batchesByNode.values().stream().reduce(Coverage.EMPTY, Coverage::union);
     AuditProgress progress = reconciler.readAuditProgress();
     Coverage pending = progress.selectPending(batches, environment.topology());
-    SiteLogs logs = new SiteLogs(environment, SILENCE_TIMEOUT_MS);
+    SiteLogs logs = new SiteLogs(environment, reconciler.getFailureDetector(), NODE_TIMEOUT_MS);
     logs.locateBatches(pending);
     if (!logs.selectUnreachable(pending).equals(pending)
         || !scope

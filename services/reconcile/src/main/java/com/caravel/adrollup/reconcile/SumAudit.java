@@ -30,14 +30,14 @@ import org.slf4j.LoggerFactory;
  * FoldSum} with the sums that the sites compute from their own disks.
  *
  * <p>It can only accept: a {@link LogAudit} looks up the events of all other batches, and finds
- * what is missing. A batch is accepted if every replica that answers, and at least two of each
- * shard, agree with the sites. Methods block.
+ * what is missing. A batch is accepted if two replicas of each shard have folded it, and every
+ * replica that answers agrees with the sites. Methods block.
  */
 final class SumAudit {
   private static final Logger LOGGER = LoggerFactory.getLogger(SumAudit.class);
   private static final int MAX_REQUEST_RANGE_COUNT = 256;
 
-  private static final int QUORUM = 2;
+  
 
   private final NodeEnvironment environment;
   private final ReplicaClient client;
@@ -54,7 +54,7 @@ final class SumAudit {
   SumAudit(ReplicaClient client) {
     this.client = client;
     environment = client.environment();
-    logs = new SiteLogs(environment, client.silenceTimeoutMs());
+    logs = new SiteLogs(environment, client.detector(), client.silenceTimeoutMs());
     shards =
         environment.topology().getActiveShards().stream()
             .sorted(Comparator.comparingLong(shard -> shard.range().end()))
@@ -65,13 +65,11 @@ final class SumAudit {
   void auditBatches(Coverage batches, TaskState state) throws InterruptedException {
     Map<String, FoldSum> sumsByReplica = new AuditedReplicas(client, state).takeFoldSums(shards);
     List<Coverage> folded = sumsByReplica.values().stream().map(FoldSum::batches).toList();
-    Coverage accepted = folded.stream().reduce(batches, Coverage::intersection);
-    if (accepted.isEmpty()
-        || !shards.stream()
-            .allMatch(
-                shard ->
-                    shard.replicas().stream().filter(sumsByReplica::containsKey).count()
-                        >= QUORUM)) {
+    Coverage accepted =
+        shards.stream()
+            .map(shard -> selectFoldedByQuorum(shard, sumsByReplica))
+            .reduce(batches, Coverage::intersection);
+    if (accepted.isEmpty()) {
       return;
     }
     Coverage needed = folded.stream().reduce(Coverage.EMPTY, Coverage::union);
@@ -97,6 +95,20 @@ final class SumAudit {
             .mapToLong(range -> range.sums.eventCount())
             .sum());
     LOGGER.info("Audited {} log events by their sums", state.getStatus().rowCount());
+  }
+
+  /** A replica that has copied batches from a peer has no sum of them. Its pass compares them. */
+  private static Coverage selectFoldedByQuorum(Shard shard, Map<String, FoldSum> sumsByReplica) {
+    Coverage foldedOnce = Coverage.EMPTY;
+    Coverage foldedTwice = Coverage.EMPTY;
+    for (String replica : shard.replicas()) {
+      FoldSum sum = sumsByReplica.get(replica);
+      if (sum != null) {
+        foldedTwice = foldedTwice.union(foldedOnce.intersection(sum.batches()));
+        foldedOnce = foldedOnce.union(sum.batches());
+      }
+    }
+    return foldedTwice;
   }
 
   private boolean matchesSites(FoldSum sum, int shardIndex) {

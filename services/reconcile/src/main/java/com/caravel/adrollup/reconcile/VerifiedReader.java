@@ -1,4 +1,6 @@
 package com.caravel.adrollup.reconcile;
+import java.util.Set;
+
 
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -13,7 +15,7 @@ import java.util.List;
 /** Reads only snapshots that passes had verified, and audits had covered, before the query. */
 record VerifiedReader(
     QueryService queries,
-    SnapshotOperation<SnapshotCheck, Empty> operation,
+    SnapshotOperation<SnapshotCheck, Boolean> operation,
     ViewScope scope,
     ReconciledView.Sources sources)
     implements ReconciledView.Reader {
@@ -27,7 +29,7 @@ record VerifiedReader(
             scope.getBatchesByNode().values().stream().reduce(Coverage.EMPTY, Coverage::union),
             scope.minPosition(),
             scope.minWatermarkMsByGroup(),
-            scope.getExpiredDayNodes());
+            scope.getExpiredDayNodes(), Set.copyOf(scope.responsesByNode().keySet()));
     return StatementGate.awaitQuery(
         queries.runQuery(
             query,
@@ -36,9 +38,12 @@ record VerifiedReader(
                 operation
                     .gatherResult(new ShardRequest<>(query, check), attempt.getSession())
                     .thenCompose(
-                        _ ->
-                            new QuerySnapshots(queries, attempt, false)
-                                .composeCheckedReport(query, checks))));
+                        isVerified -> {
+ if (!isVerified) {
+   throw StatementGate.createError("the replica's rows have changed since they were verified");
+ }
+ return new QuerySnapshots(queries, attempt, false).composeCheckedReport(query, checks);
+})));
   }
 
   @Override
