@@ -211,7 +211,7 @@ public final class StatementStore implements StatementSource {
   static ServiceException createRetentionChangedError() {
     return ServiceException.unavailable(
         "retention_changed",
-        "A purge or an expiry ran during this request. Repeat the request. If 'adrollup retention' was interrupted, run it again first.",
+        "A purge or an expiry ran during this request. Repeat the request.",
         1_000);
   }
 

@@ -61,7 +61,8 @@ final class MetadataClient {
   /** Returns false if change conflicts. After a failure, it may be applied now or later. */
   CompletableFuture<Boolean> submitChange(Change change) {
     // Of two voters, a quorum has both.
-    boolean hasSpareVoter = replica.getHead().selectVoters(environment.topology()).size() > LogHead.QUORUM_SIZE;
+    boolean hasSpareVoter =
+        replica.getHead().selectVoters(environment.topology()).size() > LogHead.QUORUM_SIZE;
     return pollVoters(hasSpareVoter ? MetadataProtocol.STRAGGLER_TIMEOUT_MS : 0)
         .thenCompose(poll -> sendChange(poll, change));
   }
@@ -156,7 +157,9 @@ final class MetadataClient {
             environment,
             known,
             nodeNames,
-            poll -> hasQuorum(poll, poll.getNewestHead()), stragglerTimeoutMs, QUORUM_TIMEOUT_MS)
+            poll -> hasQuorum(poll, poll.getNewestHead()),
+            stragglerTimeoutMs,
+            QUORUM_TIMEOUT_MS)
         .thenCompose(
             poll -> poll.learnNewestHead(replica, environment.nodeName()).thenApply(_ -> poll))
         .thenCompose(

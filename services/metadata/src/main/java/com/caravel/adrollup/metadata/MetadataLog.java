@@ -112,9 +112,11 @@ public final class MetadataLog {
   public boolean hasJoined() {
     long timeoutMs = voterMonitor.isSuspended() ? MAX_REINSTATEMENT_TIME_MS : MAX_JOIN_TIME_MS;
     long sinceMs = caughtUpTimeMs;
-    if (voterMonitor.hasJoined() || (sinceMs != Long.MAX_VALUE && environment.clock().getMonotonicMs() - sinceMs > timeoutMs)) {
- joined = true;
-}
+    if (voterMonitor.hasJoined()
+        || (sinceMs != Long.MAX_VALUE
+            && environment.clock().getMonotonicMs() - sinceMs > timeoutMs)) {
+      joined = true;
+    }
     return joined;
   }
 

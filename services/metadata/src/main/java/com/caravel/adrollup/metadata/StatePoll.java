@@ -1,22 +1,18 @@
 package com.caravel.adrollup.metadata;
-import com.caravel.adrollup.transport.Futures;
-
-import java.util.concurrent.TimeoutException;
-
-import java.util.TreeSet;
-
-import java.util.Set;
-
 
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.QuorumCall;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 
 /**
@@ -29,16 +25,31 @@ import java.util.function.Predicate;
 record StatePoll(
     LogHead knownHead,
     Map<String, MetadataProtocol.NodeState> states,
-    Map<String, String> problems, Set<String> stoppedNodes) {
+    Map<String, String> problems,
+    Set<String> stoppedNodes) {
   /** Polls nodeNames; see {@link QuorumCall#callNodes}. Event loop only. */
   static CompletableFuture<StatePoll> pollNodes(
       NodeEnvironment environment,
       LogHead knownHead,
-      List<String> nodeNames, Predicate<StatePoll> isSufficient, long stragglerTimeoutMs) {
-    return pollNodes(environment, knownHead, nodeNames, isSufficient, stragglerTimeoutMs, MetadataProtocol.REQUEST_TIMEOUT_MS);
+      List<String> nodeNames,
+      Predicate<StatePoll> isSufficient,
+      long stragglerTimeoutMs) {
+    return pollNodes(
+        environment,
+        knownHead,
+        nodeNames,
+        isSufficient,
+        stragglerTimeoutMs,
+        MetadataProtocol.REQUEST_TIMEOUT_MS);
   }
 
-  static CompletableFuture<StatePoll> pollNodes(NodeEnvironment environment, LogHead knownHead, List<String> nodeNames, Predicate<StatePoll> isSufficient, long stragglerTimeoutMs, long timeoutMs) {
+  static CompletableFuture<StatePoll> pollNodes(
+      NodeEnvironment environment,
+      LogHead knownHead,
+      List<String> nodeNames,
+      Predicate<StatePoll> isSufficient,
+      long stragglerTimeoutMs,
+      long timeoutMs) {
     Set<String> stoppedNodes = new TreeSet<>();
     var request = new MetadataProtocol.StateRequest(knownHead.index(), /* requestsMerge= */ false);
     return QuorumCall.callNodes(
@@ -46,17 +57,19 @@ record StatePoll(
             nodeNames,
             nodeName ->
                 MetadataProtocol.callNode(
-                    environment,
-                    nodeName,
-                    MetadataProtocol.GET_STATE,
-                    request, timeoutMs).whenComplete((_, failure) -> {
- if (failure != null && !(Futures.unwrap(failure) instanceof TimeoutException)) {
-   stoppedNodes.add(nodeName);
- }
-}),
+                        environment, nodeName, MetadataProtocol.GET_STATE, request, timeoutMs)
+                    .whenComplete(
+                        (_, failure) -> {
+                          if (failure != null
+                              && !(Futures.unwrap(failure) instanceof TimeoutException)) {
+                            stoppedNodes.add(nodeName);
+                          }
+                        }),
             states -> isSufficient.test(new StatePoll(knownHead, states, Map.of(), Set.of())),
             stragglerTimeoutMs)
-        .thenApply(call -> new StatePoll(knownHead, call.getResponses(), call.getProblems(), stoppedNodes));
+        .thenApply(
+            call ->
+                new StatePoll(knownHead, call.getResponses(), call.getProblems(), stoppedNodes));
   }
 
   LogHead getNewestHead() {

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.metadata;
+
 import com.caravel.adrollup.transport.Futures;
-
-
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.HashMap;
 import java.util.List;
@@ -74,12 +73,15 @@ final class VoterMonitor {
     boolean isCandidate = candidates.contains(environment.nodeName());
     boolean hasStoppedPeer =
         poll.stoppedNodes().stream().anyMatch(candidates::contains)
-            || failureStartTimesMs.values().stream().anyMatch(startMs -> nowMs - startMs >= PEER_WAIT_MS);
+            || failureStartTimesMs.values().stream()
+                .anyMatch(startMs -> nowMs - startMs >= PEER_WAIT_MS);
     joined |=
         hasStoppedPeer
             || (head.hasImported(environment.nodeName())
-                && (!isCandidate || (reachable.equals(candidates) && canAllVote && hasExpectedVoters)));
-    suspended = isCandidate && !head.selectVoters(environment.topology()).contains(environment.nodeName());
+                && (!isCandidate
+                    || (reachable.equals(candidates) && canAllVote && hasExpectedVoters)));
+    suspended =
+        isCandidate && !head.selectVoters(environment.topology()).contains(environment.nodeName());
     if (!isCandidate
         || hasExpectedVoters
         || !canAllVote
@@ -90,11 +92,17 @@ final class VoterMonitor {
     }
     return client
         .submitChange(new Change.SetVoters(reachable))
-        .whenComplete((_, failure) -> {
-  if (failure != null) {
-    LOGGER.warn("Cannot change to voters={}: {}", reachable, Futures.unwrap(failure).toString());
-  }
-}).thenApply(applied -> {
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                LOGGER.warn(
+                    "Cannot change to voters={}: {}",
+                    reachable,
+                    Futures.unwrap(failure).toString());
+              }
+            })
+        .thenApply(
+            applied -> {
               // Nodes that disagree about a peer change the voters once per delay at most.
               failureStartTimesMs.clear();
               if (applied) {

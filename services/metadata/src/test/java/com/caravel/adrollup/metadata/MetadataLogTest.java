@@ -151,7 +151,10 @@ class MetadataLogTest {
     killNode("central-3");
     cluster.simulation.runFor(VoterMonitor.SUSPENSION_DELAY_MS + 3_000);
     cluster.simulation.getMachine("central-2").setPaused(true);
-    cluster.simulation.getScheduler().schedule(3_000, () -> cluster.simulation.getMachine("central-2").setPaused(false));
+    cluster
+        .simulation
+        .getScheduler()
+        .schedule(3_000, () -> cluster.simulation.getMachine("central-2").setPaused(false));
 
     cluster.startNode("central-3");
     cluster.simulation.runUntil(cluster.getLog("central-3")::hasJoined, 10_000);

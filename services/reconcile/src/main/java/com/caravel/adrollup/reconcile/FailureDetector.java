@@ -1,8 +1,4 @@
 package com.caravel.adrollup.reconcile;
-import org.jspecify.annotations.Nullable;
-
-import java.util.List;
-
 
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.transport.Empty;
@@ -10,9 +6,11 @@ import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when reconciliation continues without a node. It distinguishes a paused or unreachable
@@ -71,18 +69,22 @@ final class FailureDetector {
       siteTimeoutTimesMs.put(siteNode, getNowMs());
     } else {
       siteTimeoutTimesMs.remove(siteNode);
- reportedTimeoutTimesMs.remove(siteNode);
+      reportedTimeoutTimesMs.remove(siteNode);
     }
   }
 
   /** Returns whether the last request of this node, or of a statement's coordinator, timed out. */
   synchronized boolean hasSiteNodeTimedOut(String siteNode) {
-    return isRecent(siteTimeoutTimesMs.get(siteNode)) || isRecent(reportedTimeoutTimesMs.get(siteNode));
+    return isRecent(siteTimeoutTimesMs.get(siteNode))
+        || isRecent(reportedTimeoutTimesMs.get(siteNode));
   }
 
   /** Omits what other nodes have reported, so that no report outlives its cause. */
   synchronized List<String> listTimedOutSiteNodes() {
-    return siteTimeoutTimesMs.keySet().stream().filter(name -> isRecent(siteTimeoutTimesMs.get(name))).sorted().toList();
+    return siteTimeoutTimesMs.keySet().stream()
+        .filter(name -> isRecent(siteTimeoutTimesMs.get(name)))
+        .sorted()
+        .toList();
   }
 
   /**
@@ -104,14 +106,17 @@ final class FailureDetector {
   }
 
   /** Pings the nodes whose calls are slow, so that their timeouts run concurrently. */
-  void startPings(Map<String, ? extends CompletableFuture<?>> callsByNode) throws InterruptedException {
-    CompletableFuture<?> all = CompletableFuture.allOf(callsByNode.values().toArray(CompletableFuture<?>[]::new));
+  void startPings(Map<String, ? extends CompletableFuture<?>> callsByNode)
+      throws InterruptedException {
+    CompletableFuture<?> all =
+        CompletableFuture.allOf(callsByNode.values().toArray(CompletableFuture<?>[]::new));
     if (!environment.threads().awaitCompletion(all, PING_INTERVAL_MS)) {
-      callsByNode.forEach((nodeName, call) -> {
-        if (!call.isDone()) {
-          var _ = measureUnresponsiveMs(nodeName);
-        }
-      });
+      callsByNode.forEach(
+          (nodeName, call) -> {
+            if (!call.isDone()) {
+              var _ = measureUnresponsiveMs(nodeName);
+            }
+          });
     }
   }
 

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * replicated JSON document. Thread-safe; methods block.
  */
 public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
-  private static final String DOCUMENT_KIND = "open-void";
+  public static final String DOCUMENT_KIND = "open-void";
   private static final int FORMAT_VERSION = 1;
 
   /** The version of an automatic void, whose document is otherwise like that of a manual one. */

@@ -1,6 +1,4 @@
 package com.caravel.adrollup.reconcile;
-import java.util.Set;
-
 
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
@@ -12,6 +10,7 @@ import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
 import java.util.List;
+import java.util.Set;
 
 /** The requests through which a run's coordinator and replicas work together. */
 final class ReconcileProtocol {
@@ -35,7 +34,8 @@ final class ReconcileProtocol {
    *
    * @param laggingReplicas see {@link FailureDetector#recordStatementPoll}
    */
-  record CheckRequest(List<TimeRange> ranges, Set<String> laggingReplicas, List<String> timedOutSiteNodes) {}
+  record CheckRequest(
+      List<TimeRange> ranges, Set<String> laggingReplicas, List<String> timedOutSiteNodes) {}
 
   /**
    * Describes one snapshot. {@link VerifiedContents} defines sourceBatches.

@@ -1,12 +1,4 @@
 package com.caravel.adrollup.reconcile;
-import org.jspecify.annotations.Nullable;
-
-import java.util.function.BooleanSupplier;
-
-import java.util.concurrent.atomic.AtomicLong;
-
-import com.caravel.adrollup.transport.Clock;
-
 
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -14,6 +6,7 @@ import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.Clock;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +15,9 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Coordinates one run: the log audit, passes on all replicas until one finds nothing, and the audit
@@ -67,8 +63,13 @@ record ReconciliationRun(
           name ->
               results.put(
                   name,
-                  runPass(name, passKind, verifiedReplicas.containsAll(shard.getPeers(name)),
-                      () -> shard.getPeers(name).stream().allMatch(peer -> hasPassed(results.get(peer))))));
+                  runPass(
+                      name,
+                      passKind,
+                      verifiedReplicas.containsAll(shard.getPeers(name)),
+                      () ->
+                          shard.getPeers(name).stream()
+                              .allMatch(peer -> hasPassed(results.get(peer))))));
       boolean clean = results.values().stream().allMatch(result -> result.differences().isEmpty());
       results.forEach(
           (name, result) -> {
@@ -102,7 +103,10 @@ record ReconciliationRun(
    * long as for its peers. The pass then continues without this run.
    */
   private TaskStatus runPass(
-      String replicaName, RunKind passKind, boolean peersAreVerified, BooleanSupplier havePeersPassed)
+      String replicaName,
+      RunKind passKind,
+      boolean peersAreVerified,
+      BooleanSupplier havePeersPassed)
       throws InterruptedException {
     Clock clock = client.environment().clock();
     long startMs = clock.getMonotonicMs();
@@ -118,7 +122,8 @@ record ReconciliationRun(
           if (deadlineMs.get() == 0 || !havePeersPassed.getAsBoolean()) {
             deadlineMs.set(nowMs + Math.max(MIN_STRAGGLER_WAIT_MS, nowMs - startMs));
           } else if (nowMs > deadlineMs.get()
-              && (kind == RunKind.STATEMENT || (kind == RunKind.SCHEDULED && client.detector().isStatementWaiting()))
+              && (kind == RunKind.STATEMENT
+                  || (kind == RunKind.SCHEDULED && client.detector().isStatementWaiting()))
               && !status.finished()
               && status.differences().isEmpty()) {
             throw StatementGate.createError("the pass is much slower than those of the peers");

@@ -103,7 +103,8 @@ final class RecountingReader implements ReconciledView.Reader {
             new TimeRange(query.fromMs(), query.toMs()),
             scope.minPosition(),
             scope.minWatermarkMsByGroup(),
-            scope.getExpiredDayNodes(), Set.copyOf(scope.responsesByNode().keySet()));
+            scope.getExpiredDayNodes(),
+            Set.copyOf(scope.responsesByNode().keySet()));
     return StatementGate.awaitQuery(
         queries.runQuery(
             query,
@@ -164,7 +165,9 @@ final class RecountingReader implements ReconciledView.Reader {
     // Giving up discards a long recount, and the next one has later batches to audit.
     long timeoutMs =
         usesBackgroundQueries
-            ? Math.max(AUDIT_TIMEOUT_MS, client.environment().settings().getMillis(QuerySettings.BACKGROUND_QUERY_TIMEOUT))
+            ? Math.max(
+                AUDIT_TIMEOUT_MS,
+                client.environment().settings().getMillis(QuerySettings.BACKGROUND_QUERY_TIMEOUT))
             : AUDIT_TIMEOUT_MS;
     long nextSitePollMs = startMs + SITE_POLL_INTERVAL_MS;
     while (true) {

@@ -78,10 +78,10 @@ final class ReplicaReconciler implements AutoCloseable {
     registerHandler(
         ReconcileProtocol.TAKE_FOLD_SUM,
         (_, _) -> {
- // The sum of a replica that is catching up would have few of the audited batches.
- replica.pinSnapshot().close();
- return replica.getStore().takeFoldSum().thenApply(Message::of);
-});
+          // The sum of a replica that is catching up would have few of the audited batches.
+          replica.pinSnapshot().close();
+          return replica.getStore().takeFoldSum().thenApply(Message::of);
+        });
     registerHandler(ReconcileProtocol.UNION, (_, request) -> uniteBatch(request));
     registerHandler(
         ReconcileProtocol.FIND_ABSENT,
@@ -92,9 +92,9 @@ final class ReplicaReconciler implements AutoCloseable {
     registerHandler(
         ReconcileProtocol.CHECK,
         (_, request) -> {
- detector.recordStatementPoll(request.body());
- return readSnapshot(snapshot -> checkRanges(snapshot, request.body().ranges()));
-});
+          detector.recordStatementPoll(request.body());
+          return readSnapshot(snapshot -> checkRanges(snapshot, request.body().ranges()));
+        });
     registerHandler(
         ReconcileProtocol.DIGESTS,
         (_, request) ->

@@ -1,8 +1,4 @@
 package com.caravel.adrollup.reconcile;
-import java.util.concurrent.TimeoutException;
-
-import com.caravel.adrollup.transport.Timer;
-
 
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogClient;
@@ -15,6 +11,7 @@ import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.Timer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -69,7 +67,7 @@ final class SiteLogs {
   private boolean fetchesPosition;
 
   SiteLogs(NodeEnvironment environment, FailureDetector detector, long timeoutMs) {
- this.detector = detector;
+    this.detector = detector;
     this.environment = environment;
     this.timeoutMs = Math.max(timeoutMs, MIN_TIMEOUT_MS);
     Topology topology = environment.topology();
@@ -108,7 +106,7 @@ final class SiteLogs {
    */
   Position fetchPosition(DiskRegistry disks) throws InterruptedException {
     fetchesPosition = true;
- Map<String, Boolean> completenessByNode = new HashMap<>();
+    Map<String, Boolean> completenessByNode = new HashMap<>();
     Predicate<SiteGroup> hasQuorum =
         group ->
             group.nodes().stream()
@@ -232,24 +230,31 @@ final class SiteLogs {
   /** The request continues after a shortened wait, so that a late answer restores the timeout. */
   private CompletableFuture<Inventory> fetchInventory(String siteNode) {
     CompletableFuture<Inventory> result =
-        logClient.getInventory(siteNode, timeoutMs)
-            .whenComplete((_, failure) -> detector.recordSiteResponse(siteNode, failure != null && Futures.unwrap(failure) instanceof TimeoutException))
+        logClient
+            .getInventory(siteNode, timeoutMs)
+            .whenComplete(
+                (_, failure) ->
+                    detector.recordSiteResponse(
+                        siteNode,
+                        failure != null && Futures.unwrap(failure) instanceof TimeoutException))
             .copy();
     scheduleTimeoutCheck(siteNode, result, CHECK_INTERVAL_MS);
     return result;
   }
 
   private void scheduleTimeoutCheck(String siteNode, CompletableFuture<?> result, long elapsedMs) {
-    Runnable check = () -> {
-      boolean hasTimedOut = detector.hasSiteNodeTimedOut(siteNode);
-      if (fetchesPosition
-          ? hasTimedOut && elapsedMs >= REPEATED_POSITION_TIMEOUT_MS
-          : detector.isStatementWaiting() && (hasTimedOut || elapsedMs >= StatementGate.SITE_TIMEOUT_MS)) {
-        result.completeExceptionally(new TimeoutException("node=" + siteNode));
-      } else {
-        scheduleTimeoutCheck(siteNode, result, elapsedMs + CHECK_INTERVAL_MS);
-      }
-    };
+    Runnable check =
+        () -> {
+          boolean hasTimedOut = detector.hasSiteNodeTimedOut(siteNode);
+          if (fetchesPosition
+              ? hasTimedOut && elapsedMs >= REPEATED_POSITION_TIMEOUT_MS
+              : detector.isStatementWaiting()
+                  && (hasTimedOut || elapsedMs >= StatementGate.SITE_TIMEOUT_MS)) {
+            result.completeExceptionally(new TimeoutException("node=" + siteNode));
+          } else {
+            scheduleTimeoutCheck(siteNode, result, elapsedMs + CHECK_INTERVAL_MS);
+          }
+        };
     Timer timer = environment.loop().schedule(CHECK_INTERVAL_MS, check);
     var _ = result.whenComplete((_, _) -> timer.cancel());
   }

@@ -3,7 +3,6 @@ package com.caravel.adrollup.reconcile;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.store.StoreSnapshot;
-import com.caravel.adrollup.transport.Empty;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +22,9 @@ record SnapshotCheck(
     Coverage acceptedBatches,
     Coverage minPosition,
     Map<String, Long> minWatermarkMsByGroup,
-    Set<String> expiredDayNodes, Set<String> nodes) implements SnapshotOperation.Read<Boolean> {
+    Set<String> expiredDayNodes,
+    Set<String> nodes)
+    implements SnapshotOperation.Read<Boolean> {
   /**
    * Returns false if the rows have changed. That is no refusal, because the peers receive the same
    * events, and the query would end by waiting for one that is down.
@@ -50,6 +51,6 @@ record SnapshotCheck(
 
   @Override
   public Boolean mergeResults(List<Boolean> results) {
- return !results.contains(false);
+    return !results.contains(false);
   }
 }

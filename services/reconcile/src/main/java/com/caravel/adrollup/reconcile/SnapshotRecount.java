@@ -23,7 +23,8 @@ record SnapshotRecount(
     TimeRange range,
     Coverage minPosition,
     Map<String, Long> minWatermarkMsByGroup,
-    Set<String> expiredDayNodes, Set<String> nodes)
+    Set<String> expiredDayNodes,
+    Set<String> nodes)
     implements SnapshotOperation.Read<SnapshotRecount.Result> {
 
   /**

@@ -15,11 +15,8 @@ import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
 import com.caravel.adrollup.query.session.SessionErrors;
 import com.caravel.adrollup.query.settings.QuerySettings;
-import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
-import com.caravel.adrollup.transport.Lane;
-import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
@@ -32,7 +29,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -89,7 +85,7 @@ public final class StatementGate {
                 loop.haltOnFailure(loop.offload(WorkerPool.DISK, Executors.callable(task, true))),
             (check, snapshot) -> {
               SnapshotCheck.checkNode(environment.nodeName(), check.nodes());
- reconciler.checkExpiredDays(check.range(), check.expiredDayNodes());
+              reconciler.checkExpiredDays(check.range(), check.expiredDayNodes());
               return check.checkSnapshot(snapshot, reconciler.getVerifiedContents());
             });
     queries.registerOperation(checkOperation);
@@ -101,9 +97,9 @@ public final class StatementGate {
    * Waits for the events that the reachable sites have acknowledged, and opens a view of ranges.
    *
    * @param billed what the preceding statement has read, which a restored shard can lack
-   * @throws ServiceException UNAVAILABLE unless ranges are closed; two replicas of
-   *     each shard have verified them or can recount their changes; and all
-   *     readable log batches behind them are audited
+   * @throws ServiceException UNAVAILABLE unless ranges are closed; two replicas of each shard have
+   *     verified them or can recount their changes; and all readable log batches behind them are
+   *     audited
    */
   public ReconciledView openView(List<TimeRange> ranges, ReadPosition billed)
       throws IOException, InterruptedException {
@@ -130,7 +126,7 @@ public final class StatementGate {
         position.batches().union(selectCutOff(topology, billed.common(), cutOffGroups));
     Collection<ReconcileProtocol.CheckResponse> responses = responsesByNode.values();
     if (!topology.getActiveShards().stream()
-            .allMatch(shard -> hasVerifiedQuorum(shard, responsesByNode))) {
+        .allMatch(shard -> hasVerifiedQuorum(shard, responsesByNode))) {
       throw startReconciliation(span);
     }
     ViewScope scope =
@@ -161,7 +157,8 @@ public final class StatementGate {
   }
 
   SiteLogs.Position fetchPosition() throws IOException, InterruptedException {
-    return new SiteLogs(environment, reconciler.getFailureDetector(), SITE_TIMEOUT_MS).fetchPosition(disks);
+    return new SiteLogs(environment, reconciler.getFailureDetector(), SITE_TIMEOUT_MS)
+        .fetchPosition(disks);
   }
 
   public QueryService getQueryService() {
@@ -303,7 +300,8 @@ public final class StatementGate {
   }
 
   /** See {@link ReplicaPoller#pollReplicas}. */
-  Map<String, ReconcileProtocol.CheckResponse> pollReplicas(Topology topology, List<TimeRange> ranges) throws InterruptedException {
+  Map<String, ReconcileProtocol.CheckResponse> pollReplicas(
+      Topology topology, List<TimeRange> ranges) throws InterruptedException {
     return poller.pollReplicas(topology, ranges);
   }
 

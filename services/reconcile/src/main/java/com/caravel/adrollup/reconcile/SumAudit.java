@@ -37,8 +37,6 @@ final class SumAudit {
   private static final Logger LOGGER = LoggerFactory.getLogger(SumAudit.class);
   private static final int MAX_REQUEST_RANGE_COUNT = 256;
 
-  
-
   private final NodeEnvironment environment;
   private final ReplicaClient client;
   private final SiteLogs logs;

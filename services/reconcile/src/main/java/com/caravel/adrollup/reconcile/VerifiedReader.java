@@ -1,6 +1,4 @@
 package com.caravel.adrollup.reconcile;
-import java.util.Set;
-
 
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -9,8 +7,8 @@ import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.coordinator.QueryKind;
 import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.query.session.ShardRequest;
-import com.caravel.adrollup.transport.Empty;
 import java.util.List;
+import java.util.Set;
 
 /** Reads only snapshots that passes had verified, and audits had covered, before the query. */
 record VerifiedReader(
@@ -29,7 +27,8 @@ record VerifiedReader(
             scope.getBatchesByNode().values().stream().reduce(Coverage.EMPTY, Coverage::union),
             scope.minPosition(),
             scope.minWatermarkMsByGroup(),
-            scope.getExpiredDayNodes(), Set.copyOf(scope.responsesByNode().keySet()));
+            scope.getExpiredDayNodes(),
+            Set.copyOf(scope.responsesByNode().keySet()));
     return StatementGate.awaitQuery(
         queries.runQuery(
             query,
@@ -39,11 +38,13 @@ record VerifiedReader(
                     .gatherResult(new ShardRequest<>(query, check), attempt.getSession())
                     .thenCompose(
                         isVerified -> {
- if (!isVerified) {
-   throw StatementGate.createError("the replica's rows have changed since they were verified");
- }
- return new QuerySnapshots(queries, attempt, false).composeCheckedReport(query, checks);
-})));
+                          if (!isVerified) {
+                            throw StatementGate.createError(
+                                "the replica's rows have changed since they were verified");
+                          }
+                          return new QuerySnapshots(queries, attempt, false)
+                              .composeCheckedReport(query, checks);
+                        })));
   }
 
   @Override

@@ -84,7 +84,7 @@ final class RollingWindow {
     } else {
       // The last run may have been interrupted.
       UnbilledGuard.removeFence(executor, RaiseRetentionFloors::removeFence);
-      OpenVoidTrimmer.trimVoids(executor);
+      DeletionLease.awaitTrimming(executor);
     }
     System.out.println("Raw rows are kept from " + formatFloor(rawFloorMs));
     if (rollupAge != null) {

@@ -49,13 +49,13 @@ final class UnbilledGuard {
       throws IOException, InterruptedException {
 
     // An interrupted command may have published its floors.
-    OpenVoidTrimmer.trimVoids(executor);
+    DeletionLease.awaitTrimming(executor);
     executeDeletion(
         executor,
         new RaiseRetentionFloors(rawFloor, rollupFloor, !discardUnbilled),
         new DeletionGate.Deletion(null, parseFloor(rawFloor), parseFloor(rollupFloor)),
         RaiseRetentionFloors::removeFence);
-    OpenVoidTrimmer.trimVoids(executor);
+    DeletionLease.awaitTrimming(executor);
   }
 
   /**
@@ -112,7 +112,7 @@ final class UnbilledGuard {
       removeFence(executor, removeFence);
     } catch (IOException e) {
       System.err.printf(
-          "Sites may still reject the affected events; run this command again: %s%n",
+          "Sites may reject the affected events for another minute, or until the metadata log has a quorum: %s%n",
           e.getMessage());
     }
   }
@@ -123,9 +123,7 @@ final class UnbilledGuard {
       DeletionGate.Deletion deletion,
       UnaryOperator<Settings> removeFence)
       throws IOException, InterruptedException {
-    System.out.println(
-        "If this command is interrupted, run it again: until then, sites may reject the affected events");
-    try {
+    try (var _ = new DeletionLease(executor.getDirectory())) {
       executor.setDiscardUnbilled(discardUnbilled);
       executor.executeCheckedChange(
           change,

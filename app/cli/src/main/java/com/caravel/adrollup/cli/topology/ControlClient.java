@@ -8,6 +8,7 @@ import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.model.Build;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.topology.AutomaticSuccessors;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.reconcile.StatementGate;
@@ -55,6 +56,9 @@ public record ControlClient(ClusterDirectory directory) {
 
   void publishTopology(Topology signed, boolean skipVote, boolean discardUnbilled)
       throws IOException, InterruptedException {
+    if (!skipVote) {
+      renewLease(signed);
+    }
     String path =
         "%s?%s=%s"
                 .formatted(
@@ -69,6 +73,22 @@ public record ControlClient(ClusterDirectory directory) {
             .isEmpty();
     var _ = deletes ? sendDeletionCheck(request) : sendRequest(request);
     storeTopology(signed);
+  }
+
+  /** Lets the central nodes end the deletions that signed leaves unfinished, if there are any. */
+  public void renewLease(Topology signed) throws IOException, InterruptedException {
+    List<String> signatures =
+        AutomaticSuccessors.listSuccessors(signed).stream()
+            .map(successor -> directory.signTopology(successor).settings().get(Topology.SIGNATURE))
+            .toList();
+    if (!signatures.isEmpty()) {
+      byte[] body = Json.toBytes(new TopologyFeature.Lease(signed, signatures));
+      var _ =
+          sendRequest(
+              ApiRequest.of("PUT", TopologyFeature.LEASE_PATH)
+                  .withBody("application/json", body)
+                  .asIdempotent());
+    }
   }
 
   /**

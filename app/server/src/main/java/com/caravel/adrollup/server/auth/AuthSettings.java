@@ -3,6 +3,7 @@ package com.caravel.adrollup.server.auth;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.Topology;
 import com.nimbusds.jose.jwk.JWKSet;
 import java.math.BigInteger;
 import java.net.URI;
@@ -83,12 +84,6 @@ public final class AuthSettings {
           "Comma-separated scopes that the identity provider may grant.",
           text -> parseList(text, Scope::parse));
 
-  public static final Setting<String> TOPOLOGY_SIGNATURE =
-      Setting.ofString(
-          "topology_signature",
-          "",
-          "The operator's signature of the rest of the topology. Commands set it.");
-
   public static final List<Setting<?>> ALL =
       List.of(
           TOKEN_KEYS,
@@ -102,7 +97,7 @@ public final class AuthSettings {
           PROVIDER_SCOPE_CLAIMS,
           PROVIDER_ADVERTISERS_CLAIM,
           PROVIDER_SCOPES,
-          TOPOLOGY_SIGNATURE);
+          Topology.SIGNATURE);
 
   private AuthSettings() {}
 

@@ -3,7 +3,6 @@ package com.caravel.adrollup.server.auth;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.Topology;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.ECKey;
 import java.security.GeneralSecurityException;
@@ -25,9 +24,7 @@ public final class TopologySignatures {
       Signature signer = Signature.getInstance(ALGORITHM);
       signer.initSign(privateKey.toPrivateKey());
       signer.update(getSignedBytes(topology));
-      return Json.MAPPER.convertValue(
-          replaceSignature(topology, Base64.getEncoder().encodeToString(signer.sign())),
-          Topology.class);
+      return topology.withSignature(Base64.getEncoder().encodeToString(signer.sign()));
     } catch (GeneralSecurityException | JOSEException e) {
       throw new IllegalStateException("Cannot sign topology version=" + topology.version(), e);
     }
@@ -49,21 +46,13 @@ public final class TopologySignatures {
       verifier.initVerify(publicKey.toPublicKey());
       verifier.update(getSignedBytes(topology));
       return verifier.verify(
-          Base64.getDecoder().decode(topology.settings().get(AuthSettings.TOPOLOGY_SIGNATURE)));
+          Base64.getDecoder().decode(topology.settings().get(Topology.SIGNATURE)));
     } catch (GeneralSecurityException | JOSEException | IllegalArgumentException e) {
       return false;
     }
   }
 
   private static byte[] getSignedBytes(Topology topology) {
-    return Json.toBytes(replaceSignature(topology, ""));
-  }
-
-  private static ObjectNode replaceSignature(Topology topology, String signature) {
-    ObjectNode json = Json.MAPPER.valueToTree(topology);
-    return json.set(
-        "settings",
-        Json.MAPPER.valueToTree(
-            topology.settings().with(AuthSettings.TOPOLOGY_SIGNATURE.key(), signature)));
+    return Json.toBytes(topology.withSignature(""));
   }
 }

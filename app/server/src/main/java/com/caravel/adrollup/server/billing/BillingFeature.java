@@ -1,9 +1,11 @@
 package com.caravel.adrollup.server.billing;
 
+import com.caravel.adrollup.backup.DocumentCopies;
 import com.caravel.adrollup.billing.BilledCurrencies;
 import com.caravel.adrollup.billing.BillingServices;
 import com.caravel.adrollup.billing.BillingSettings;
 import com.caravel.adrollup.billing.DeletionGate;
+import com.caravel.adrollup.billing.DeletionMonitor;
 import com.caravel.adrollup.control.TopologyService;
 import com.caravel.adrollup.export.raw.RawEventService;
 import com.caravel.adrollup.metadata.DocumentStore;
@@ -89,6 +91,13 @@ public final class BillingFeature implements Feature {
             environment)
         .addRoutes(node.getRouter());
     addReconciliation(node, services.reconciler());
+    DeletionMonitor deletionMonitor =
+        new DeletionMonitor(
+            topologyService,
+            services.openVoids(),
+            () -> DocumentCopies.uploadDocuments(environment, documents, "A trimmed void"));
+    node.addResource(deletionMonitor);
+    node.addComponent(DeletionMonitor.class, deletionMonitor);
     OpenVoidApplier applier =
         new OpenVoidApplier(environment, services.openVoids(), topologyService, queries, rawEvents);
     node.addResource(applier);

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.server.topology;
 
 import com.caravel.adrollup.billing.DeletionGate;
+import com.caravel.adrollup.billing.DeletionMonitor;
 import com.caravel.adrollup.control.TopologyService;
 import com.caravel.adrollup.metadata.MetadataLog;
 import com.caravel.adrollup.mirror.Mirror;
@@ -17,6 +18,7 @@ import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -25,6 +27,7 @@ import java.util.TreeMap;
 public final class TopologyFeature implements Feature {
   public static final String TOPOLOGY_PATH = "/v1/topology";
   public static final String OBSERVATION_PATH = "/v1/topology/observation";
+  public static final String LEASE_PATH = "/v1/topology/lease";
   public static final String SKIP_VOTE_PARAMETER = "skip_vote";
   public static final String DISCARD_UNBILLED_PARAMETER = "discard_unbilled";
 
@@ -33,6 +36,9 @@ public final class TopologyFeature implements Feature {
 
   /** The number of uncounted batches of each retired group that has any. */
   public record RetiredStatus(Map<String, Long> uncountedBatches) {}
+
+  /** The arguments of {@link DeletionMonitor#renewLease}. */
+  public record Lease(Topology topology, List<String> successorSignatures) {}
 
   @Override
   public void install(NodeContext node) {
@@ -77,6 +83,8 @@ public final class TopologyFeature implements Feature {
             Scope.ADMIN,
             exchange -> publishTopology(exchange, node, service));
     node.getRouter()
+        .addRoute("PUT", LEASE_PATH, Scope.ADMIN, exchange -> renewLease(exchange, node));
+    node.getRouter()
         .addRoute(
             "GET", "/v1/watermark", Scope.BILLING, exchange -> sendWatermark(exchange, service));
   }
@@ -107,6 +115,16 @@ public final class TopologyFeature implements Feature {
       node.getComponent(DeletionGate.class).checkSuccessor(candidate);
     }
     exchange.sendJson(200, Futures.await(service.publishTopology(candidate, skipVote)));
+  }
+
+  private static void renewLease(Exchange exchange, NodeContext node)
+      throws IOException, InterruptedException {
+    exchange.checkQueryParameters();
+    Lease lease = exchange.readJson(Lease.class);
+    exchange.addAuditDetail("version", lease.topology().version());
+    node.getComponent(DeletionMonitor.class)
+        .renewLease(lease.topology(), lease.successorSignatures());
+    exchange.sendJson(200, Map.of("lease_ms", DeletionMonitor.LEASE_MS));
   }
 
   private static boolean readFlag(Exchange exchange, String name) {

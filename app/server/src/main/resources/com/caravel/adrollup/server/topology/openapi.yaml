@@ -80,6 +80,35 @@ paths:
                 properties:
                   min_watermark: {$ref: "#/components/schemas/LogPosition"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/topology/lease:
+    put:
+      operationId: renewDeletionLease
+      summary: Lets the central nodes end a purge or an expiry whose command has stopped.
+      description: >-
+        `adrollup retention` sends this before each version that leaves a deletion unfinished, and every 10 s.
+        The central nodes publish the successors: at once to finish an expiry, and after `lease_ms` to release a fence.
+      security: [{token: [admin]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [topology, successor_signatures]
+              properties:
+                topology: {$ref: "#/components/schemas/Topology"}
+                successor_signatures: {type: array, items: {type: string}}
+      responses:
+        "200":
+          description: The signatures are stored.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [lease_ms]
+                properties:
+                  lease_ms: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/topology/observation:
     get:
       operationId: observeCluster

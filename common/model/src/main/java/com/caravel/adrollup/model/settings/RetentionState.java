@@ -21,7 +21,8 @@ import java.util.stream.Stream;
  *   <tr><td>Any<td>{@link #fenceExpiry}<td>Sites reject the expiring days, and statements wait
  *   <tr><td>Fenced expiry<td>{@link #commitExpiry}<td>Replicas delete; voids may be untrimmed
  *   <tr><td>Fenced expiry<td>{@link #abortExpiry}<td>As before the fence
- *   <tr><td>Untrimmed voids<td>{@link #finishTrimming}<td>The expiry is complete
+ *   <tr><td>Untrimmed voids<td>{@link #advanceAutomatically}<td>The expiry is complete
+ *   <tr><td>Any other fence<td>{@link #advanceAutomatically}<td>As before all fences
  *   <tr><td>Any<td>{@link #fencePurge}<td>Sites reject the advertiser, and statements wait
  *   <tr><td>Any<td>{@link #commitPurge}<td>Replicas delete
  *   <tr><td>Fenced purge<td>{@link #abortPurge}<td>As before the fence
@@ -80,6 +81,18 @@ public record RetentionState(
     return expiryInProgress || !purgingAdvertisers.isEmpty();
   }
 
+  public boolean hasUntrimmedVoids() {
+    return untrimmedFromMs != RetentionSettings.NO_FLOOR;
+  }
+
+  /** Returns the state that follows once the voids are trimmed, or else the fences' lease ends. */
+  public RetentionState advanceAutomatically() {
+    if (hasUntrimmedVoids()) {
+      return withUntrimmedFrom(RetentionSettings.NO_FLOOR);
+    }
+    return isDeletionPending() ? abortExpiry().withAdvertisers(Set.of(), purgedAdvertisers) : this;
+  }
+
   /** Returns whether the raw floor may rise to rawFloorMs in the next version. */
   public boolean hasExpiryFence(long rawFloorMs) {
     return expiryInProgress && ingestFloorMs >= rawFloorMs;
@@ -121,23 +134,6 @@ public record RetentionState(
         purgedAdvertisers);
   }
 
-  /**
-   * Records that no open void has days before trimmedToMs. A later expiry's days stay untrimmed.
-   */
-  public RetentionState finishTrimming(long trimmedToMs) {
-    return floors.rawMs() != trimmedToMs
-        ? this
-        : new RetentionState(
-            floors,
-            uncheckedFloors,
-            ingestFloorMs,
-            expiryInProgress,
-            barrier,
-            RetentionSettings.NO_FLOOR,
-            purgingAdvertisers,
-            purgedAdvertisers);
-  }
-
   public RetentionState fencePurge(long advertiser) {
     return withAdvertisers(addElement(purgingAdvertisers, advertiser), purgedAdvertisers);
   }
@@ -160,6 +156,18 @@ public record RetentionState(
         inProgress,
         barrier,
         untrimmedFromMs,
+        purgingAdvertisers,
+        purgedAdvertisers);
+  }
+
+  private RetentionState withUntrimmedFrom(long fromMs) {
+    return new RetentionState(
+        floors,
+        uncheckedFloors,
+        ingestFloorMs,
+        expiryInProgress,
+        barrier,
+        fromMs,
         purgingAdvertisers,
         purgedAdvertisers);
   }

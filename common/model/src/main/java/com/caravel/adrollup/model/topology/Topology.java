@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.settings.SplitSettings;
 import java.util.ArrayList;
@@ -35,6 +36,12 @@ public record Topology(
 
   /** The prefix of central nodes' names, which no site may have. */
   public static final String CENTRAL_SITE = "central";
+
+  public static final Setting<String> SIGNATURE =
+      Setting.ofString(
+          "topology_signature",
+          "",
+          "The operator's signature of the rest of the topology. Commands set it.");
 
   public Topology {
     nodes = nodes.stream().sorted(Comparator.comparing(NodeSpec::name)).toList();
@@ -92,6 +99,20 @@ public record Topology(
   /** Returns the next version, in which newSettings replace the settings. */
   public Topology withSettings(Settings newSettings) {
     return new TopologyBuilder(this).setSettings(newSettings).build();
+  }
+
+  /** Returns this version with another value of {@link #SIGNATURE}. */
+  public Topology withSignature(String signature) {
+    return new Topology(
+        clusterId,
+        version,
+        nodes,
+        groups,
+        shards,
+        settings.with(SIGNATURE.key(), signature),
+        dataLosses,
+        retiredGroups,
+        schema);
   }
 
   /** Returns a generation that no node of any name has had, for a node that the successor adds. */

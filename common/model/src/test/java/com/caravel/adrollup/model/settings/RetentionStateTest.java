@@ -49,7 +49,7 @@ class RetentionStateTest {
     return switch (random.nextInt(7)) {
       case 0 -> state.fenceExpiry(Math.max(0, state.floors().rawMs()) + DAY_MS * random.nextInt(3));
       case 1 -> state.abortExpiry();
-      case 2 -> state.finishTrimming(state.floors().rawMs());
+      case 2 -> state.advanceAutomatically();
       case 3 -> state.fencePurge(advertiser);
       case 4 -> random.nextBoolean() ? state.abortPurge(advertiser) : state.commitPurge(advertiser);
       default ->

@@ -2,6 +2,7 @@ package com.caravel.adrollup.testing.simulation;
 
 import com.caravel.adrollup.testing.simulation.SimulationRun.Result;
 import com.caravel.adrollup.testing.simulation.billing.BillingRun;
+import com.caravel.adrollup.testing.simulation.billing.ZoneRun;
 import com.caravel.adrollup.testing.simulation.topology.OpenDayRun;
 import com.caravel.adrollup.testing.simulation.topology.SchemaRun;
 import com.caravel.adrollup.testing.simulation.topology.ServingRun;
@@ -85,6 +86,12 @@ public final class SimulationMain implements Callable<Integer> {
   boolean bills;
 
   @Option(
+      names = "--zones",
+      description =
+          "Fails one of three zones under reports and statements. Overrides the other modes.")
+  boolean losesZone;
+
+  @Option(
       names = "--schema",
       description =
           "Declares and uses fields in runs of four other modes. Overrides the other modes.")
@@ -136,7 +143,9 @@ public final class SimulationMain implements Callable<Integer> {
   }
 
   private Result runSeed(long seed) {
-    if (bills) {
+    if (losesZone) {
+      return ZoneRun.runSeed(seed).result();
+    } else if (bills) {
       return BillingRun.runSeed(seed).result();
     } else if (declaresFields) {
       return SchemaRun.runSeed(seed);

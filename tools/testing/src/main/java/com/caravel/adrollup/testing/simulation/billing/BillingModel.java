@@ -11,8 +11,10 @@ import com.caravel.adrollup.testing.simulation.check.InvariantViolation.Invarian
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,9 +24,13 @@ import java.util.stream.Stream;
  * Every event has its own campaign, so a statement's rows show which events it bills.
  */
 final class BillingModel {
+  /** It has events only at the start of the range, so a short chain bills them all. */
+  static final long PURGEABLE_ADVERTISER = 99;
+
   /** The events that faults send have lower ones. */
   private static final int FIRST_CAMPAIGN = 100;
 
+  private static final long FIRST_VOIDED_CAMPAIGN = 1_000_000;
   private static final int MAX_BATCH_EVENTS = 4;
   private static final long MAX_COST_MICROS = 1L << 40;
 
@@ -33,6 +39,9 @@ final class BillingModel {
 
   /** All revisions of each event in order, by campaign. */
   private final List<List<Event>> revisionsByCampaign = new ArrayList<>();
+
+  /** The campaigns whose open void precedes their only event. */
+  private final Set<Long> voidedCampaigns = new HashSet<>();
 
   BillingModel(RandomGenerator random, TimeRange range) {
     this.random = random;
@@ -46,12 +55,27 @@ final class BillingModel {
         .toList();
   }
 
+  Event drawPurgeableEvent() {
+    return addEvent(range.fromMs(), range.fromMs() + 3_600_000, PURGEABLE_ADVERTISER);
+  }
+
+  /** Returns an event from minTimeMs on that no statement may ever bill. It is in no batch. */
+  Event reserveEvent(long minTimeMs) {
+    long campaign = FIRST_VOIDED_CAMPAIGN + voidedCampaigns.size();
+    voidedCampaigns.add(campaign);
+    return createEvent(campaign, random.nextLong(minTimeMs, minTimeMs + 3_600_000), 1);
+  }
+
   /** Throws unless statements, a chain that covers the range, bill each event as history has it. */
   void checkStatements(List<Statement> statements, History history) {
     Map<Long, List<BigInteger>> billedByCampaign = new HashMap<>();
     for (Statement statement : statements) {
       for (StatementRow row :
           Stream.concat(statement.rows().stream(), statement.adjustments().stream()).toList()) {
+        if (voidedCampaigns.contains(row.campaign()) && row.clicks().signum() != 0) {
+          throw new InvariantViolation(
+              Invariant.BILLING, "A statement bills an event of an open void: " + row);
+        }
         billedByCampaign.merge(
             row.campaign(),
             List.of(row.clicks(), row.costMicros()),
@@ -91,19 +115,7 @@ final class BillingModel {
 
   private Event drawEvent() {
     if (revisionsByCampaign.isEmpty() || random.nextInt(3) > 0) {
-      int campaign = FIRST_CAMPAIGN + revisionsByCampaign.size();
-      Event event =
-          Event.builder(
-                  "billed-" + campaign,
-                  random.nextLong(range.fromMs(), range.toMs()),
-                  EventType.CLICK,
-                  random.nextInt(1, 4))
-              .setCampaign(campaign)
-              .setPlacement("billed-" + campaign)
-              .setCostMicros(random.nextLong(1, MAX_COST_MICROS))
-              .build();
-      revisionsByCampaign.add(new ArrayList<>(List.of(event)));
-      return event;
+      return addEvent(range.fromMs(), range.toMs(), 0);
     }
     List<Event> revisions = revisionsByCampaign.get(random.nextInt(revisionsByCampaign.size()));
     if (random.nextBoolean()) {
@@ -115,6 +127,25 @@ final class BillingModel {
               .build());
     }
     return revisions.getLast();
+  }
+
+  /** The advertiser 0 stands for a random one. */
+  private Event addEvent(long fromMs, long toMs, long advertiser) {
+    Event event =
+        createEvent(
+            FIRST_CAMPAIGN + revisionsByCampaign.size(),
+            random.nextLong(fromMs, toMs),
+            advertiser == 0 ? random.nextInt(1, 4) : advertiser);
+    revisionsByCampaign.add(new ArrayList<>(List.of(event)));
+    return event;
+  }
+
+  private Event createEvent(long campaign, long timeMs, long advertiser) {
+    return Event.builder("billed-" + campaign, timeMs, EventType.CLICK, advertiser)
+        .setCampaign(campaign)
+        .setPlacement("billed-" + campaign)
+        .setCostMicros(random.nextLong(1, MAX_COST_MICROS))
+        .build();
   }
 
   private static List<BigInteger> computeSums(Event event) {

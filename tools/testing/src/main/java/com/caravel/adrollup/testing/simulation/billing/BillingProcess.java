@@ -4,13 +4,17 @@ import com.caravel.adrollup.backup.BackupService;
 import com.caravel.adrollup.backup.ClusterStorage;
 import com.caravel.adrollup.backup.DocumentCopies;
 import com.caravel.adrollup.billing.BillingServices;
+import com.caravel.adrollup.billing.DeletionMonitor;
 import com.caravel.adrollup.billing.StatementRequest;
 import com.caravel.adrollup.control.TopologyService;
 import com.caravel.adrollup.export.raw.RawEventService;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.RequestValue;
+import com.caravel.adrollup.model.topology.AutomaticSuccessors;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.reconcile.SnapshotOperation;
 import com.caravel.adrollup.testing.simulation.cluster.CentralProcess;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
@@ -18,6 +22,7 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.ObjectStorage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +34,7 @@ record BillingProcess(
     DocumentStore documents,
     BillingServices billing,
     BackupService backups,
+    DeletionMonitor deletionMonitor,
     ObjectStorage storage) {
 
   /** A request's handler. */
@@ -54,7 +60,13 @@ record BillingProcess(
     BackupService backups =
         new BackupService(environment, central.getReplica(), documents, _ -> storage);
     backups.start();
-    return new BillingProcess(environment, topologyService, documents, billing, backups, storage);
+    DeletionMonitor deletionMonitor =
+        new DeletionMonitor(
+            topologyService,
+            billing.openVoids(),
+            () -> uploadDocuments(environment, documents, storage));
+    return new BillingProcess(
+        environment, topologyService, documents, billing, backups, deletionMonitor, storage);
   }
 
   /**
@@ -69,17 +81,44 @@ record BillingProcess(
 
   /** Works like {@code POST /v1/statements}, and returns the id. */
   String createStatement(Map<String, Object> body) throws IOException, InterruptedException {
-    String id =
-        billing
-            .statements()
-            .createStatement(
-                new StatementRequest(
-                    RequestValue.parseTrustedBody(ByteBuffer.wrap(Json.toBytes(body)))));
+    String id = billing.statements().createStatement(new StatementRequest(parseBody(body)));
+    uploadDocuments(environment, documents, storage);
+    return id;
+  }
+
+  /** Works like {@code POST /v1/open-voids}, and returns false for days that are expiring. */
+  boolean addVoid(Map<String, Object> body) throws IOException, InterruptedException {
+    try {
+      var _ = billing.openVoids().addVoid(parseBody(body));
+    } catch (ServiceException e) {
+      if (e.getCode().equals("data_expired")) {
+        return false;
+      }
+      throw e;
+    }
+    uploadDocuments(environment, documents, storage);
+    return true;
+  }
+
+  /** Works like {@code PUT /v1/topology/lease}. Simulated nodes verify no signature. */
+  void renewLease(Topology topology) throws IOException, InterruptedException {
+    int successorCount = AutomaticSuccessors.listSuccessors(topology).size();
+    if (successorCount > 0) {
+      deletionMonitor.renewLease(topology, Collections.nCopies(successorCount, ""));
+    }
+  }
+
+  private static RequestValue parseBody(Map<String, Object> body) {
+    return RequestValue.parseTrustedBody(ByteBuffer.wrap(Json.toBytes(body)));
+  }
+
+  private static void uploadDocuments(
+      NodeEnvironment environment, DocumentStore documents, ObjectStorage storage)
+      throws InterruptedException {
     DocumentCopies.uploadDocuments(
         environment,
         new ClusterStorage(environment.topology(), _ -> storage),
         documents,
-        "The statement");
-    return id;
+        "The change");
   }
 }

@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.testing.simulation.check.History;
@@ -14,11 +15,13 @@ import com.caravel.adrollup.testing.simulation.check.InvariantViolation.Invarian
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
 import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -39,6 +42,7 @@ public final class IngestClient {
   private final Deque<Event> eventsToRetry = new ArrayDeque<>();
   private int unresolvedBatchCount;
   private long maxStampDelayMs;
+  private boolean rejectsPurgedAdvertisers;
 
   public IngestClient(SimulatedCluster cluster, History history) {
     this.cluster = cluster;
@@ -79,12 +83,30 @@ public final class IngestClient {
     maxStampDelayMs = maxDelayMs;
   }
 
+  /** Makes the sites validate advertisers before and after an append, as their HTTP route does. */
+  public void rejectPurgedAdvertisers() {
+    rejectsPurgedAdvertisers = true;
+  }
+
   /** Returns whether every event ever sent has been acknowledged, or refused as expired. */
   public boolean isIdle() {
     return unresolvedBatchCount == 0 && eventsToRetry.isEmpty();
   }
 
-  private CompletableFuture<Long> sendEvents(SimulatedNode node, SiteLog log, List<Event> bodies) {
+  private List<Event> selectAccepted(NodeEnvironment environment, List<Event> events) {
+    Set<Long> rejected =
+        rejectsPurgedAdvertisers
+            ? RetentionSettings.getRejectedAdvertisers(environment.settings())
+            : Set.of();
+    return events.stream().filter(event -> !rejected.contains(event.advertiser())).toList();
+  }
+
+  private CompletableFuture<Long> sendEvents(SimulatedNode node, SiteLog log, List<Event> sent) {
+    NodeEnvironment environment = Objects.requireNonNull(node.getEnvironment());
+    List<Event> bodies = selectAccepted(environment, sent);
+    if (bodies.isEmpty() && !sent.isEmpty()) {
+      return CompletableFuture.failedFuture(new IOException("Every event was rejected"));
+    }
     String site = Objects.requireNonNull(node.getSite());
     long sentAtMs = simulation.getTimeMs();
     long delayMs =
@@ -107,7 +129,10 @@ public final class IngestClient {
         result
             .handle(
                 (offset, failure) -> {
-                  if (failure == null) {
+                  if (failure == null
+                      && selectAccepted(environment, bodies).size() < bodies.size()) {
+                    return false;
+                  } else if (failure == null) {
                     history.addSavedBatch(
                         new SavedBatch(
                             site,
