@@ -51,7 +51,7 @@ class HashRangeTest {
           .build();
 
   @Test
-  void rangesShareOneScanUnlessTheirDeltasDiffer() throws IOException {
+  void onlyTheRangesOfOneSearchShareAScan() throws IOException {
     List<Event> events = Stream.generate(generator::createEvent).limit(2_000).toList();
     List<PartialResult> voids = List.of(TestEvents.toDeltaRows(events.subList(0, 500), query, -1));
     TableSpec spec =
@@ -62,25 +62,26 @@ class HashRangeTest {
       List<PartialResult> plain = new ArrayList<>();
       List<PartialResult> voided = new ArrayList<>();
       for (int range = 0; range < RANGE_COUNT; range++) {
-        plain.add(fetchRange(range, reads, List.of()));
-        voided.add(fetchRange(range, reads, voids));
+        plain.add(fetchRange(range, reads, List.of(), 1));
+        voided.add(fetchRange(range, reads, voids, 2));
       }
 
       assertThat(countEvents(plain)).isEqualTo(2_000);
       assertThat(countEvents(voided)).isEqualTo(1_500);
       assertThat(plain).filteredOn(groups -> groups.getStats().byteCount() > 0).hasSize(1);
-      assertThat(fetchRange(0, reads, List.of()).getStats().byteCount())
-          .as("a served window is dropped")
+      assertThat(fetchRange(0, reads, List.of(), 3).getStats().byteCount())
+          .as("another report scans again")
           .isPositive();
     }
   }
 
-  private PartialResult fetchRange(int range, List<TableRead> reads, List<PartialResult> deltas) {
+  private PartialResult fetchRange(
+      int range, List<TableRead> reads, List<PartialResult> deltas, long searchId) {
     int width = GroupHash.LIMIT / RANGE_COUNT;
     GroupSelection selection = GroupSelection.ofHashRange(range * width, (range + 1) * width, 500);
     return simulation.await(
         engine.computeGroups(
-            query, selection, reads, deltas, scheduler.createJob(new Cancellation())));
+            query, selection, reads, deltas, searchId, scheduler.createJob(new Cancellation())));
   }
 
   private static long countEvents(List<PartialResult> ranges) {

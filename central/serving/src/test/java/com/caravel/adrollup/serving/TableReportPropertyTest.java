@@ -18,6 +18,7 @@ import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.serving.build.BuildLimits;
 import com.caravel.adrollup.serving.scan.TableEngine;
 import com.caravel.adrollup.serving.scan.TableRead;
+import com.caravel.adrollup.serving.scan.TableScanner;
 import com.caravel.adrollup.serving.table.TablePartition;
 import com.caravel.adrollup.serving.table.TableSpec;
 import com.caravel.adrollup.simulation.Simulation;
@@ -145,6 +146,7 @@ class TableReportPropertyTest {
         ReportQuery query = ReportQueryParser.parseQuery(request.toString());
         List<List<PartialResult>> deltas =
             nodes.stream().map(node -> node.computeDeltas(query)).toList();
+        long searchId = seed % 3 == 0 ? TableScanner.NO_SEARCH : index + 1;
         ShardFetcher allTables =
             (_, selection) ->
                 engine.computeGroups(
@@ -152,6 +154,7 @@ class TableReportPropertyTest {
                     selection,
                     nodes.stream().flatMap(node -> node.reads().stream()).toList(),
                     deltas.stream().flatMap(List::stream).toList(),
+                    searchId,
                     scheduler.createJob(new Cancellation()));
         ShardFetcher eachNode =
             (node, selection) ->
@@ -160,6 +163,7 @@ class TableReportPropertyTest {
                     selection,
                     nodes.get(node).reads(),
                     deltas.get(node),
+                    searchId,
                     scheduler.createJob(new Cancellation()));
         ReportGatherer gatherer = new ReportGatherer(loop, 600, 1);
         Subquery report = new Subquery(query);

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.build;
 
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.serving.table.Axis;
 import com.caravel.adrollup.serving.table.BlockWriter;
 import com.caravel.adrollup.serving.table.DictionaryCodec;
@@ -11,6 +12,8 @@ import java.util.List;
 
 /** The codes of one axis at each depth, which number its sorted tuples. Immutable. */
 final class AxisCodes {
+  final Dimension firstDimension;
+
   /** The code at the full depth of each id of the {@link TupleInterner}. */
   final int[] codesById;
 
@@ -24,6 +27,7 @@ final class AxisCodes {
 
   /** Sorts {@code tuples}, and writes the dictionary of each depth. */
   AxisCodes(Axis axis, TupleList tuples, BlockWriter writer) throws IOException {
+    firstDimension = axis.dimensions().getFirst();
     codesById = new int[tuples.size()];
     parentCodes = new int[axis.getDepth()][];
     sharedBits = new short[axis.getDepth()][];

@@ -62,19 +62,23 @@ final class RollupWriter {
     keyCount = 0;
     entryCount = 0;
     cutter.cutRows(
-        rows, spare, firstLevel, cutBuffers, (tile, tileSpare) -> writeTile(tile, tileSpare, rows));
+        rows,
+        spare,
+        firstLevel,
+        cutBuffers,
+        (tile, tileSpare) -> writeTile(cutter, tile, tileSpare, rows));
     return new Leaves(List.copyOf(indexRows), keyCount, entryCount);
   }
 
   /** An entry replaces at least one row, so {@code output} never overtakes the unread rows. */
-  private void writeTile(Rows tile, Rows spare, Rows output) throws IOException {
+  private void writeTile(TileCutter cutter, Rows tile, Rows spare, Rows output) throws IOException {
     int slotWord = layout.keyWordCount;
     keys.clearKeys((int) Math.min(tile.count(), limits.tileKeyCount()));
     for (long row = 0; row < tile.count(); row++) {
       long id = keys.internKey(tile, row);
       tile.setWord(row, slotWord, (id << Integer.SIZE) | (int) tile.getWord(row, slotWord));
     }
-    int[] sortedIds = keys.sortKeys();
+    int[] sortedIds = cutter.sortKeys(keys);
     int leafSize = Math.ceilDiv(keys.size(), Math.ceilDiv(keys.size(), limits.leafKeyCount()));
     long[] slotEnds = sortRows(tile, spare, sortedIds, leafSize);
     long start = 0;

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.serving.build;
 
 import com.caravel.adrollup.model.BinarySearch;
+import com.caravel.adrollup.model.event.Dimension;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class TileCutter {
   private static final int SAMPLED_KEYS_PER_TILE = 256;
   private static final int MAX_SAMPLE_SIZE = 1 << 18;
+  private static final int MAX_DASHBOARD_AXIS_COUNT = 3;
 
   /** Receives the tiles in order. */
   interface TileConsumer {
@@ -41,12 +43,41 @@ final class TileCutter {
   /** The axis of each level of cuts. */
   private final int[] cutAxes;
 
+  /** The axis that divides a tile into leaves, or -1 if the order of the keys does. */
+  private final int leafAxis;
+
   TileCutter(RowLayout layout, List<Integer> depths, int tileKeyCount) {
     this.layout = layout;
     this.depths = depths;
     this.tileKeyCount = tileKeyCount;
     int[] axes = IntStream.range(0, depths.size()).filter(axis -> depths.get(axis) > 0).toArray();
     cutAxes = IntStream.concat(Arrays.stream(axes), Arrays.stream(axes).limit(1)).toArray();
+    leafAxis =
+        Arrays.stream(axes)
+            .filter(axis -> layout.axes.get(axis).firstDimension == Dimension.CAMPAIGN)
+            .filter(_ -> axes.length > 1 && axes.length <= MAX_DASHBOARD_AXIS_COUNT)
+            .findFirst()
+            .orElse(-1);
+  }
+
+  /**
+   * Returns the ids of a tile's keys in the order of its leaves. Dashboards read the rollups with
+   * few axes, which have few tiles, and mostly filter by campaign or creative.
+   */
+  int[] sortKeys(TileKeys keys) {
+    int[] ids = keys.sortKeys();
+    if (leafAxis < 0) {
+      return ids;
+    }
+    int word = layout.getWord(leafAxis);
+    long[] ranks = new long[ids.length];
+    Arrays.setAll(
+        ranks,
+        rank ->
+            ((long) layout.getCode(keys.getWord(ids[rank], word), leafAxis) << Integer.SIZE)
+                | rank);
+    Arrays.sort(ranks);
+    return Arrays.stream(ranks).mapToInt(rank -> ids[(int) rank]).toArray();
   }
 
   int countLevels() {

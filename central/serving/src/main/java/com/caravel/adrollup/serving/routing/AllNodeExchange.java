@@ -11,6 +11,7 @@ import com.caravel.adrollup.serving.exchange.SourceOutput;
 import com.caravel.adrollup.serving.routing.TableProtocol.Action;
 import com.caravel.adrollup.serving.routing.TableProtocol.ScanParameters;
 import com.caravel.adrollup.serving.routing.TableProtocol.TableInput;
+import com.caravel.adrollup.serving.scan.TableScanner;
 import com.caravel.adrollup.serving.shard.DigestMap;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -107,7 +108,8 @@ record AllNodeExchange(ReportRoute route, ReportQuery query) {
                 Action.FINISH,
                 selection,
                 null,
-                pass.estimatePriorCostMs()),
+                pass.estimatePriorCostMs(),
+                TableScanner.NO_SEARCH),
             new ScanTiming(route.context().environment().clock()));
     List<CompletableFuture<SourceOutput>> outputs = new ArrayList<>();
     outputs.add(

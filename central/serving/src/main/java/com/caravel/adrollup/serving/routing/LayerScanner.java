@@ -13,6 +13,7 @@ import com.caravel.adrollup.serving.exchange.SourceOutput;
 import com.caravel.adrollup.serving.routing.TableProtocol.Action;
 import com.caravel.adrollup.serving.routing.TableProtocol.ScanParameters;
 import com.caravel.adrollup.serving.routing.TableProtocol.TableInput;
+import com.caravel.adrollup.serving.scan.TableScanner;
 import com.caravel.adrollup.serving.shard.DigestMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ final class LayerScanner {
   private @Nullable ScanRound latestRound;
 
   private IntPredicate allowedPartitions = _ -> true;
+  private long searchId = TableScanner.NO_SEARCH;
 
   /**
    * Divides {@code deltas} among the slots.
@@ -106,12 +108,14 @@ final class LayerScanner {
         .thenApply(SourceOutput::groups);
   }
 
-  /** Runs {@code action} on the range of {@code pass}, on every slot. */
+  /**
+   * Runs {@code action} on the range of {@code pass}, on the copies that keep the report's groups.
+   */
   List<CompletableFuture<SourceOutput>> scanSlots(
       Action action, Partitioner partitioner, ExchangePasses.Pass pass) {
     ScanRound round = createRound(action, partitioner, pass, startTiming());
     return IntStream.range(0, getSlotCount())
-        .mapToObj(index -> scanSlot(round, index, pass.index(), List.of()))
+        .mapToObj(index -> scanSlot(round, index, 0, List.of()))
         .toList();
   }
 
@@ -120,6 +124,9 @@ final class LayerScanner {
       @Nullable Partitioner partitioner,
       ExchangePasses.Pass pass,
       ScanTiming timing) {
+    if (searchId == TableScanner.NO_SEARCH) {
+      searchId = route.context().environment().random().nextLong();
+    }
     return new ScanRound(
         query,
         new ScanParameters(
@@ -128,7 +135,8 @@ final class LayerScanner {
             action,
             pass.range(),
             partitioner,
-            pass.estimatePriorCostMs()),
+            pass.estimatePriorCostMs(),
+            searchId),
         timing);
   }
 

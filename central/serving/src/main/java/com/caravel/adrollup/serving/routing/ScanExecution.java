@@ -39,6 +39,7 @@ import java.util.function.Supplier;
  * One admitted scan on its node. Methods are called, and futures complete, on the event loop.
  *
  * @param deltas the decoded deltas and chunks
+ * @param searchId see {@link TableScanner#computeGroups}
  */
 record ScanExecution(
     ShardEngine engine,
@@ -47,6 +48,7 @@ record ScanExecution(
     Set<Long> purgedAdvertisers,
     List<StoredTable> tables,
     List<PartialResult> deltas,
+    long searchId,
     Cancellation cancellation,
     JobControl control) {
   /** Runs the action of {@code parameters} on the tables and deltas. */
@@ -128,7 +130,7 @@ record ScanExecution(
             () -> {
               acquireTables(reads);
               return scanner
-                  .computeGroups(query, selection, reads, deltas, job)
+                  .computeGroups(query, selection, reads, deltas, searchId, job)
                   .thenApply(
                       groups ->
                           groups.withStats(

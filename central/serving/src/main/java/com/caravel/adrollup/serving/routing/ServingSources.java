@@ -70,12 +70,14 @@ final class ServingSources implements GroupSources {
     exchange = new GroupExchange(route, plan, shards, layers, hasLocalSource);
   }
 
-  /** A simple report's search is over sooner than the proof that the slots share no group. */
+  /** A simple report without a limit takes one round, whether or not its slots share groups. */
   @Override
   public CompletableFuture<GroupSources> prepareSearch() {
     LayerScanner primary = layers.getFirst();
     Optional<DimensionKey> key = primary.layer.findDependentKey(plan.query);
-    if (primary.groupPartitioner != null || key.isEmpty() || plan.isSimple) {
+    if (primary.groupPartitioner != null
+        || key.isEmpty()
+        || (plan.isSimple && !plan.query.hasLimit())) {
       return CompletableFuture.completedFuture(this);
     }
     return DependentKeys.findPartitioner(route, primary, plan.query, key.get())

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The messages between a report's coordinator and the holders of tables. Tables are immutable, so a
- * holder keeps no state between the rounds of a report, and any copy can answer a scan.
+ * holder needs no state between the rounds of a report, and any copy can answer a scan.
  */
 final class TableProtocol {
   static final Endpoint<LookupRequest, LookupResponse> LOOKUP =
@@ -111,6 +111,7 @@ final class TableProtocol {
    * @param partitioner null unless the action is {@link Action#STORE} or {@link Action#HASH_VALUES}
    * @param priorCostMs the thread time that the report has taken on such a node before. A long
    *     exchange would otherwise look like many cheap reports.
+   * @param searchId lets a holder keep groups for the report's later scans without chunks
    */
   record ScanParameters(
       List<TableSpan> spans,
@@ -118,7 +119,8 @@ final class TableProtocol {
       Action action,
       GroupSelection selection,
       @Nullable Partitioner partitioner,
-      long priorCostMs) {}
+      long priorCostMs,
+      long searchId) {}
 
   /**
    * What one scan reads beside its deltas.

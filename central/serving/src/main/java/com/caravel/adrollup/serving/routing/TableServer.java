@@ -221,6 +221,9 @@ final class TableServer {
                               environment.settings().get(RetentionSettings.PURGED_ADVERTISERS),
                               tables,
                               Stream.concat(deltas.stream(), fetchedParts.stream()).toList(),
+                              fetchedParts.isEmpty()
+                                  ? parameters.searchId()
+                                  : TableScanner.NO_SEARCH,
                               running.cancellation,
                               control);
                       return scan.input().slot() == null

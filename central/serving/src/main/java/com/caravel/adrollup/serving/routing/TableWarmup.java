@@ -100,7 +100,8 @@ final class TableWarmup {
     GroupSelection selection =
         TablePlan.addEventCount(new Subquery(query)).selectReport(WarmupQueries.MAX_ROW_COUNT);
     ScanParameters parameters =
-        new ScanParameters(List.of(), DigestMap.EMPTY, Action.FINISH, selection, null, 0);
+        new ScanParameters(
+            List.of(), DigestMap.EMPTY, Action.FINISH, selection, null, 0, TableScanner.NO_SEARCH);
     ShardRequest<ScanParameters> request =
         TableProtocol.REQUEST_CODEC
             .decoder()
@@ -124,6 +125,7 @@ final class TableWarmup {
             Set.of(),
             tables,
             deltas,
+            TableScanner.NO_SEARCH,
             new Cancellation(),
             Priority.LOW)
         .scanTables(request.parameters(), context.chunks(), 0);

@@ -105,6 +105,12 @@ final class ScanPlan {
     points = createPoints().orElse(null);
   }
 
+  /** Returns an upper bound of the number of groups. */
+  double countMaxGroups() {
+    return Math.min(
+        (double) profile.rowCount(), keys.countCombinations() + delta.countUnmatchedRows());
+  }
+
   boolean isTopN() {
     return query.hasLimit() && query.limit() <= selection.maxRowCount();
   }

@@ -1,9 +1,11 @@
 package com.caravel.adrollup.serving.scan;
 
 import com.caravel.adrollup.engine.aggregate.Resources;
+import com.caravel.adrollup.engine.aggregate.Tuning;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
+import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.engine.schedule.Job;
 import com.caravel.adrollup.model.ObjectPool;
@@ -16,6 +18,7 @@ import com.caravel.adrollup.transport.MemoryBudget;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 
 /** Plans and runs reports on {@link TableFile}s. One instance serves a node. */
 public final class TableEngine implements TableScanner {
@@ -25,13 +28,16 @@ public final class TableEngine implements TableScanner {
   /** Guessing ends once it has read this share of the plan's rows. */
   private static final int GUESS_BUDGET_DIVISOR = 4;
 
-  private static final int WINDOW_SHARE_DIVISOR = 4;
+  private static final int GROUP_SHARE_DIVISOR = 4;
 
   private final Resources resources;
   private final int parallelism;
   private final UnionCache unions;
-  private final HashWindows windows;
+  private final GroupCache groupCache;
   private final ObjectPool<LeafScanner> scanners = new ObjectPool<>(LeafScanner::new);
+
+  /** The groups of a scan, unless it gave up, and what it has read. */
+  record Attempt(Optional<PartialResult> groups, ScanStats stats) {}
 
   /** Creates an engine whose caches take the node's budget for them. */
   public TableEngine(Resources resources, int parallelism) {
@@ -42,13 +48,14 @@ public final class TableEngine implements TableScanner {
    * Creates an engine.
    *
    * @param parallelism the most threads of one report
-   * @param cacheBytes the heap for merged dictionaries, and for the groups that merges will request
+   * @param cacheBytes the heap for merged dictionaries, and for the groups that later rounds may
+   *     request
    */
   public TableEngine(Resources resources, int parallelism, long cacheBytes) {
     this.resources = resources;
     this.parallelism = parallelism;
-    unions = new UnionCache(cacheBytes - cacheBytes / WINDOW_SHARE_DIVISOR);
-    windows = new HashWindows(cacheBytes / WINDOW_SHARE_DIVISOR);
+    unions = new UnionCache(cacheBytes - cacheBytes / GROUP_SHARE_DIVISOR);
+    groupCache = new GroupCache(cacheBytes / GROUP_SHARE_DIVISOR);
   }
 
   /** Returns whether sums by quarter hour can answer the whole quarter hours of {@code query}. */
@@ -81,6 +88,7 @@ public final class TableEngine implements TableScanner {
       GroupSelection selection,
       List<TableRead> reads,
       List<PartialResult> deltas,
+      long searchId,
       Job job) {
     if (query.rawOnly() || !query.currencyPeriods().isEmpty()) {
       return CompletableFuture.failedFuture(
@@ -90,10 +98,11 @@ public final class TableEngine implements TableScanner {
     ScanInput input = new ScanInput(selection.adaptQuery(query), selection, reads, deltas, false);
     return job.composeTask(
         () ->
-            windows.acceptsSelection(selection) && !query.groupBy().isEmpty()
-                ? windows.findGroups(
-                    input, job, range -> runScan(input.withSelection(input.query(), range), job))
-                : runScan(input, job));
+            searchId == NO_SEARCH || reads.isEmpty() || query.groupBy().isEmpty()
+                ? runScan(input, job)
+                : new SearchScanner(
+                        this, groupCache, groupCache.findSearch(searchId, reads), query, job)
+                    .computeGroups(input));
   }
 
   @Override
@@ -102,8 +111,22 @@ public final class TableEngine implements TableScanner {
     return KeyValues.listValues(query, keyIndex, reads, maxCount, unions);
   }
 
+  Tuning getTuning() {
+    return resources.getTuning();
+  }
+
   /** Runs on a pool thread. */
-  private CompletableFuture<PartialResult> runScan(ScanInput input, Job job) {
+  CompletableFuture<PartialResult> runScan(ScanInput input, Job job) {
+    return tryScan(input, job, _ -> Long.MAX_VALUE)
+        .thenApply(attempt -> attempt.groups().orElseThrow());
+  }
+
+  /**
+   * Works like {@link #runScan}, but gives up where no shortcut applies, and the leaves have more
+   * rows than {@code maxRowCounts} gives for the plan.
+   */
+  CompletableFuture<Attempt> tryScan(
+      ScanInput input, Job job, ToLongFunction<ScanPlan> maxRowCounts) {
     ReportQuery adapted = input.query();
     boolean isTotal = adapted.groupBy().isEmpty();
     ReportQuery scanned =
@@ -117,10 +140,18 @@ public final class TableEngine implements TableScanner {
             () -> {
               ScanPlan plan =
                   new ScanPlan(input.withSelection(scanned, input.selection()), context);
-              return runPlan(plan, context)
-                  .thenApply(groups -> isTotal ? finishTotal(adapted, groups) : groups)
+              return runPlan(plan, context, maxRowCounts.applyAsLong(plan))
                   .thenApply(
-                      groups -> groups.withStats(context.getStats()).withProfile(plan.profile));
+                      found ->
+                          new Attempt(
+                              found
+                                  .map(groups -> isTotal ? finishTotal(adapted, groups) : groups)
+                                  .map(
+                                      groups ->
+                                          groups
+                                              .withStats(context.getStats())
+                                              .withProfile(plan.profile)),
+                              context.getStats()));
             })
         .whenComplete((_, _) -> context.memory.close());
   }
@@ -131,29 +162,26 @@ public final class TableEngine implements TableScanner {
         query, total.getRowCount() == 0 ? PartialResult.createEmpty(query) : total);
   }
 
-  private static CompletableFuture<PartialResult> runPlan(ScanPlan plan, ScanContext context) {
-    double maxGroupCount =
-        Math.min(
-            (double) plan.profile.rowCount(),
-            plan.keys.countCombinations() + plan.delta.countUnmatchedRows());
+  private static CompletableFuture<Optional<PartialResult>> runPlan(
+      ScanPlan plan, ScanContext context, long maxRowCount) {
     if (plan.selection.kind() == GroupSelection.Kind.PROBE
         && !plan.query.groupBy().isEmpty()
-        && maxGroupCount > plan.selection.maxRowCount()) {
+        && plan.countMaxGroups() > plan.selection.maxRowCount()) {
       return CompletableFuture.completedFuture(
-          PartialResult.createEmpty(plan.query).withOmittedGroupCount(1));
+          Optional.of(PartialResult.createEmpty(plan.query).withOmittedGroupCount(1)));
     }
     return IcebergSearch.createFor(plan, context)
         .map(IcebergSearch::findGroups)
         .orElse(CompletableFuture.completedFuture(Optional.empty()))
         .thenCompose(
             found ->
-                found
-                    .map(CompletableFuture::completedFuture)
-                    .orElseGet(() -> runPasses(plan, context, CutoffGuesser.createFor(plan))));
+                found.isPresent()
+                    ? CompletableFuture.completedFuture(found)
+                    : runPasses(plan, context, CutoffGuesser.createFor(plan), maxRowCount));
   }
 
-  private static CompletableFuture<PartialResult> runPasses(
-      ScanPlan plan, ScanContext context, Optional<CutoffGuesser> guesser) {
+  private static CompletableFuture<Optional<PartialResult>> runPasses(
+      ScanPlan plan, ScanContext context, Optional<CutoffGuesser> guesser, long maxRowCount) {
     long rowCount = plan.profile.rowCount();
     Optional<CutoffGuesser> useful =
         guesser.filter(
@@ -163,13 +191,20 @@ public final class TableEngine implements TableScanner {
                             * Math.max(
                                 candidate.getGroupCount(), context.getStats().getTotalRowCount())
                         < rowCount);
-    return new ScanPass(plan, context, useful.orElse(null), plan.points)
-        .runPass()
+    ScanPass pass = new ScanPass(plan, context, useful.orElse(null), plan.points);
+    if (useful.isEmpty()) {
+      return pass.runWithin(maxRowCount)
+          .thenApply(collector -> collector.map(GroupCollector::buildResult));
+    }
+    return pass.runPass()
         .thenCompose(
             collector ->
                 collector.isProven()
-                    ? CompletableFuture.completedFuture(collector.buildResult())
+                    ? CompletableFuture.completedFuture(Optional.of(collector.buildResult()))
                     : runPasses(
-                        plan, context, useful.map(failed -> failed.widenBy(GUESS_GROWTH_FACTOR))));
+                        plan,
+                        context,
+                        useful.map(failed -> failed.widenBy(GUESS_GROWTH_FACTOR)),
+                        maxRowCount));
   }
 }

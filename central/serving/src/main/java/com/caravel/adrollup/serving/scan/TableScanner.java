@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Runs reports on the serving tables of one node. Thread-safe. */
 public interface TableScanner {
+  long NO_SEARCH = 0;
+
   /**
    * Computes {@code selection} of the groups of {@code reads} plus {@code deltas}, as a shard would
    * that held those events. The result completes on a pool thread, after the last read of a table.
@@ -18,13 +20,26 @@ public interface TableScanner {
    *     start with the key columns of {@code query}, have passed its filter, and have its required
    *     sums and {@code events}. Further key columns are ignored. With them, the tables must again
    *     be the sums of some set of events.
+   * @param searchId {@link #NO_SEARCH}, or a random number for the calls of one report. Calls with
+   *     the same number and tables must differ only in their selections, and may then share scans.
    */
   CompletableFuture<PartialResult> computeGroups(
       ReportQuery query,
       GroupSelection selection,
       List<TableRead> reads,
       List<PartialResult> deltas,
+      long searchId,
       Job job);
+
+  /** Works like the other overload, for a call that shares no scan. */
+  default CompletableFuture<PartialResult> computeGroups(
+      ReportQuery query,
+      GroupSelection selection,
+      List<TableRead> reads,
+      List<PartialResult> deltas,
+      Job job) {
+    return computeGroups(query, selection, reads, deltas, NO_SEARCH, job);
+  }
 
   /**
    * Returns, as one key without sums, at least the values that the groups of {@code reads} have for

@@ -40,6 +40,8 @@ final class TableReports {
   /** Keeps the dictionaries of the edges out of the measured engine's cache. */
   private final TableEngine edgeEngine;
 
+  private long reportCount;
+
   TableReports(EventLoop loop, GeneratedTables tables) {
     this.tables = tables;
     int threadCount = loop.getParallelism(WorkerPool.QUERY);
@@ -83,8 +85,9 @@ final class TableReports {
   Optional<PartialResult> runReport(ReportQuery query, List<PartialResult> edges) {
     List<TableRead> reads = tables.listReads(query);
     Job job = createJob();
+    long searchId = ++reportCount;
     ShardFetcher fetcher =
-        (_, selection) -> engine.computeGroups(query, selection, reads, edges, job);
+        (_, selection) -> engine.computeGroups(query, selection, reads, edges, searchId, job);
     try {
       return Optional.of(
           gatherer.gatherReport(new Subquery(query), MAX_ROW_COUNT, 1, fetcher, job).join());

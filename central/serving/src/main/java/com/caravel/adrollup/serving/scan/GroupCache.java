@@ -1,0 +1,148 @@
+package com.caravel.adrollup.serving.scan;
+
+import com.caravel.adrollup.engine.result.GroupSelection;
+import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.ResultFinisher;
+import com.caravel.adrollup.engine.result.RowScope;
+import com.caravel.adrollup.engine.result.ScanStats;
+import com.caravel.adrollup.model.query.ReportQuery;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps groups between the rounds of one report's search, so that those need no further scan. No
+ * other report reads them. They stay until newer searches displace them. Thread-safe.
+ */
+final class GroupCache {
+  private static final int BYTES_PER_GROUP = 96;
+  private static final int MAX_GROUP_COUNT = 1 << 22;
+  private static final int SEARCH_BYTES = 4 << 10;
+
+  /** The most groups of one window. */
+  final int maxGroupCount;
+
+  private final long maxBytes;
+  private final SequencedMap<Key, Search> searches = new LinkedHashMap<>(16, 0.75f, true);
+  private long totalBytes;
+
+  /** A node may have several slots of one report. */
+  private record Key(long searchId, List<String> tablePaths) {}
+
+  /**
+   * All groups of {@code selection}, which has no condition on sums.
+   *
+   * @param groups empty if the scan failed, or had too many
+   */
+  record Window(
+      ReportQuery query,
+      GroupSelection selection,
+      CompletableFuture<Optional<PartialResult>> groups) {
+    /** Returns whether this window has all that {@code input} selects. */
+    boolean coversInput(ScanInput input) {
+      GroupSelection other = input.selection();
+      return selection.hashStart() <= other.hashStart()
+          && selection.hashEnd() >= other.hashEnd()
+          && (selection.scope().equals(other.scope())
+              || (selection.scope().equals(RowScope.ALL) && other.scope().nonZeroSums().isEmpty()))
+          && query.getRequiredSums().containsAll(input.query().getRequiredSums());
+    }
+
+    /** Returns what a scan of {@code input} would, given this window's {@code rows}. */
+    PartialResult selectGroups(ScanInput input, PartialResult rows, ScanStats stats) {
+      ReportQuery adapted = input.query();
+      GroupSelection requested = input.selection();
+      if (requested.scope().equals(selection.scope())) {
+        requested = requested.withScope(RowScope.ALL);
+      }
+      PartialResult selected = requested.withShapeOf(adapted).filterGroups(adapted, rows);
+      boolean fits = Math.min(selected.getRowCount(), adapted.limit()) <= requested.maxRowCount();
+      boolean isUnordered =
+          requested.kind() == GroupSelection.Kind.UNORDERED
+              || requested.kind() == GroupSelection.Kind.PROBE;
+      if (!fits && !isUnordered) {
+        throw ResultFinisher.createTooLargeError(requested.maxRowCount());
+      } else if (!fits) {
+        selected = selected.selectRows(new int[0]).withOmittedGroupCount(selected.getRowCount());
+      } else if (!isUnordered || adapted.hasLimit()) {
+        selected = ResultFinisher.sortRows(adapted, selected, adapted.limit());
+      }
+      return selected.withStats(stats).withProfile(rows.getProfile());
+    }
+  }
+
+  /** What the rounds of one report have done on some tables. Guarded by the cache. */
+  final class Search {
+    private final Key key;
+    private @Nullable Window window;
+    private long scannedRowCount;
+    private long byteCount;
+
+    private Search(Key key) {
+      this.key = key;
+    }
+
+    long getScannedRowCount() {
+      synchronized (GroupCache.this) {
+        return scannedRowCount;
+      }
+    }
+
+    void addScannedRows(long rowCount) {
+      synchronized (GroupCache.this) {
+        scannedRowCount += rowCount;
+      }
+    }
+
+    Optional<Window> findWindow(ScanInput input) {
+      synchronized (GroupCache.this) {
+        return Optional.ofNullable(window).filter(present -> present.coversInput(input));
+      }
+    }
+
+    /** Returns the window that covers {@code input}, which is {@code created} if there was none. */
+    Window claimWindow(ScanInput input, Window created) {
+      synchronized (GroupCache.this) {
+        Window claimed = findWindow(input).orElse(created);
+        window = claimed;
+        return claimed;
+      }
+    }
+
+    /** Completes a window that {@link #claimWindow} has accepted. */
+    void fillWindow(Window filled, PartialResult groups) {
+      boolean fits = !groups.isTruncated() && groups.estimateByteSize() <= maxBytes - SEARCH_BYTES;
+      synchronized (GroupCache.this) {
+        if (filled.equals(window)) {
+          resizeSearch(this, SEARCH_BYTES + (fits ? groups.estimateByteSize() : 0));
+        }
+      }
+      filled.groups.complete(fits ? Optional.of(groups) : Optional.empty());
+    }
+  }
+
+  GroupCache(long maxBytes) {
+    this.maxBytes = maxBytes;
+    maxGroupCount = Math.clamp(maxBytes / BYTES_PER_GROUP, 1, MAX_GROUP_COUNT);
+  }
+
+  synchronized Search findSearch(long searchId, List<TableRead> reads) {
+    Key key = new Key(searchId, reads.stream().map(read -> read.getFile().getPath()).toList());
+    Search search = searches.computeIfAbsent(key, Search::new);
+    resizeSearch(search, Math.max(SEARCH_BYTES, search.byteCount));
+    return search;
+  }
+
+  private void resizeSearch(Search search, long byteCount) {
+    if (search.equals(searches.get(search.key))) {
+      totalBytes += byteCount - search.byteCount;
+      search.byteCount = byteCount;
+    }
+    while (totalBytes > maxBytes) {
+      totalBytes -= searches.pollFirstEntry().getValue().byteCount;
+    }
+  }
+}

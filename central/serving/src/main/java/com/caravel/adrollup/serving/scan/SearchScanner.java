@@ -1,0 +1,128 @@
+package com.caravel.adrollup.serving.scan;
+
+import com.caravel.adrollup.engine.result.GroupHash;
+import com.caravel.adrollup.engine.result.GroupSelection;
+import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.RowScope;
+import com.caravel.adrollup.engine.result.ScanStats;
+import com.caravel.adrollup.engine.result.Subquery;
+import com.caravel.adrollup.engine.schedule.Job;
+import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.transport.Futures;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs one round of a report's search, and decides when a scan computes more groups than the round
+ * needs, for the later ones.
+ *
+ * @param report has all sums that the search's rounds usually need
+ */
+record SearchScanner(
+    TableEngine engine, GroupCache cache, GroupCache.Search search, ReportQuery report, Job job) {
+  /** Keeping a group costs as much as reading four rows, so this adds a sixteenth at most. */
+  private static final int FIRST_ROWS_PER_GROUP = 64;
+
+  /** A search that has come back once is likely to come back again. */
+  private static final int REPEATED_ROWS_PER_GROUP = 4;
+
+  /** Runs on a pool thread. */
+  CompletableFuture<PartialResult> computeGroups(ScanInput input) {
+    GroupSelection selection = input.selection();
+    Optional<GroupCache.Window> window = search.findWindow(input);
+    if (window.isPresent()) {
+      return readWindow(input, window.get());
+    }
+    // A scan costs about the same for any range of hashes.
+    long width = (long) selection.hashEnd() - selection.hashStart();
+    long windowWidth = width * (cache.maxGroupCount / Math.max(1, selection.maxRowCount()));
+    if (selection.kind() == GroupSelection.Kind.UNORDERED
+        && selection.hashes().isEmpty()
+        && input.query().having().isEmpty()
+        && width < GroupHash.LIMIT
+        && windowWidth > width) {
+      int end = (int) Math.min(GroupHash.LIMIT, selection.hashStart() + windowWidth);
+      return fillWindow(
+          input, selection.selectRange(selection.hashStart(), end, cache.maxGroupCount));
+    }
+    return engine
+        .tryScan(input, job, this::computeMaxRowCount)
+        .thenCompose(
+            attempt -> {
+              if (selection.scope().nonZeroSums().isEmpty()) {
+                search.addScannedRows(attempt.stats().getTotalRowCount());
+              }
+              return attempt
+                  .groups()
+                  .map(CompletableFuture::completedFuture)
+                  .orElseGet(
+                      () ->
+                          fillWindow(input, selectAllGroups(input))
+                              .thenApply(
+                                  rows -> rows.withStats(rows.getStats().plus(attempt.stats()))));
+            });
+  }
+
+  /** Returns the size of the leaves beyond which it is better to compute and keep all groups. */
+  private long computeMaxRowCount(ScanPlan plan) {
+    GroupSelection selection = plan.selection;
+    int minRowCount = engine.getTuning().minPruningRowCount();
+    boolean isRepeated = search.getScannedRowCount() >= minRowCount;
+    boolean isRestricted = !selection.scope().equals(RowScope.ALL) || selection.restrictsHashes();
+    double groupCount = plan.countMaxGroups();
+    if (groupCount > cache.maxGroupCount
+        || !selection.scope().nonZeroSums().isEmpty()
+        || (isRestricted && !isRepeated)) {
+      return Long.MAX_VALUE;
+    }
+    long rowsPerGroup = isRepeated ? REPEATED_ROWS_PER_GROUP : FIRST_ROWS_PER_GROUP;
+    return Math.max(
+        (long) (groupCount * rowsPerGroup),
+        Math.max(minRowCount, isRestricted ? plan.profile.rowCount() / 2 : 0));
+  }
+
+  private GroupSelection selectAllGroups(ScanInput input) {
+    Set<Metric> sums = new TreeSet<>(report.getRequiredSums());
+    sums.addAll(input.query().getRequiredSums());
+    sums.add(Metric.EVENTS);
+    return new Subquery(report)
+        .changeQuery(builder -> builder.metrics(List.copyOf(sums)))
+        .selectAllGroups(cache.maxGroupCount, List.of());
+  }
+
+  private CompletableFuture<PartialResult> fillWindow(ScanInput input, GroupSelection selection) {
+    ReportQuery query = selection.adaptQuery(report);
+    GroupCache.Window created = new GroupCache.Window(query, selection, new CompletableFuture<>());
+    GroupCache.Window window = search.claimWindow(input, created);
+    if (!window.equals(created)) {
+      return readWindow(input, window);
+    }
+    return Futures.invokeSafely(() -> engine.runScan(input.withSelection(query, selection), job))
+        .thenCompose(
+            groups -> {
+              search.fillWindow(window, groups);
+              return groups.isTruncated()
+                  ? engine.runScan(input, job)
+                  : CompletableFuture.completedFuture(
+                      window.selectGroups(input, groups, groups.getStats()));
+            })
+        .whenComplete((_, _) -> window.groups().complete(Optional.empty()));
+  }
+
+  private CompletableFuture<PartialResult> readWindow(ScanInput input, GroupCache.Window window) {
+    return window
+        .groups()
+        .thenCompose(
+            groups ->
+                job.composeTask(
+                    () ->
+                        groups.isEmpty()
+                            ? engine.runScan(input, job)
+                            : CompletableFuture.completedFuture(
+                                window.selectGroups(input, groups.get(), ScanStats.NONE))));
+  }
+}
