@@ -25,7 +25,7 @@ public interface SealedRows {
 
   /**
    * Returns the digest of each advertiser's live events in a day's seal, also of purged advertisers
-   * whose rows are still stored. It reads all of those events, so call it on a worker.
+   * whose rows are still stored. It may read all of those events, so call it on a worker.
    */
   NavigableMap<Long, RowDigest> computeAdvertiserDigests(long dayStartMs);
 

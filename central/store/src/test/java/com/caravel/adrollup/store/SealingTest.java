@@ -16,9 +16,11 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -59,6 +61,25 @@ class SealingTest {
       builder.assertContents(folded);
       adopter.restartAfterPowerCut();
       adopter.assertContents(folded);
+    }
+  }
+
+  @Test
+  void theVerifiersDigestsByAdvertiserEqualThoseThatAreRead() {
+    SplittableRandom random = new SplittableRandom(1);
+    StoreFixture store = createStore(1, StoreFixture.createSmallSettings(random));
+    foldEvents(new RandomEvents(random).createEvents(3_000), store);
+    store.await(store.getStore().flush());
+    store.await(store.getStore().startSealing().sealDay(DAY_START_MS));
+
+    try (StoreSnapshot snapshot = store.getStore().pinSnapshot()) {
+      // Only the first call gets the verifier's.
+      Map<Long, RowDigest> verified =
+          snapshot.getSealedRows().computeAdvertiserDigests(DAY_START_MS);
+      assertThat(verified)
+          .isInstanceOf(ConcurrentMap.class)
+          .isNotEmpty()
+          .isEqualTo(snapshot.getSealedRows().computeAdvertiserDigests(DAY_START_MS));
     }
   }
 

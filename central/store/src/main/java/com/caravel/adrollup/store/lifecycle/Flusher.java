@@ -278,7 +278,7 @@ final class Flusher {
       }
     }
     periods.addSuperseded(runs);
-    state.getPeriodDigests().addFlush(periods);
+    state.getKnownDigests().getPeriods().addFlush(periods);
     return tasks;
   }
 

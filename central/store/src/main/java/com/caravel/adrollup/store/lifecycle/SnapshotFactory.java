@@ -32,7 +32,7 @@ record SnapshotFactory(
     return new PinnedSnapshot(
         view.withVersion(view.version().excludeDays(problemsByDay)),
         unionUpdater.createTranslator(view),
-        state.getPeriodDigests(),
+        state.getKnownDigests(),
         new SnapshotMemory(this, pins.addPin(view), view.progress()));
   }
 

@@ -207,8 +207,13 @@ final class StoreSealer implements DaySealer {
         .offload(
             WorkerPool.BACKGROUND,
             () -> {
-              SealVerifier.verifyDay(
-                  directory.environment(), day, computeDigest(inputs), cubes.createTasks());
+              RowDigest rows = computeDigest(inputs);
+              state
+                  .getKnownDigests()
+                  .addSeal(
+                      rows,
+                      SealVerifier.verifyDay(
+                          directory.environment(), day, rows, cubes.createTasks()));
               directory.getDisk().syncDirectory(StoreDirectory.PATH);
               return Manifest.describeSealedDay(day, inputs.getFirst().purgedCount())
                   .openFiles(directory);

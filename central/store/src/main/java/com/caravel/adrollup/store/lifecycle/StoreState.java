@@ -9,7 +9,7 @@ import com.caravel.adrollup.store.cube.RememberedPlans;
 import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
-import com.caravel.adrollup.store.read.PeriodDigests;
+import com.caravel.adrollup.store.read.KnownDigests;
 import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.store.version.ManifestFile;
@@ -45,7 +45,7 @@ final class StoreState {
 
   private final NodeEnvironment environment;
   private final RememberedPlans cubePlans = new RememberedPlans();
-  private final PeriodDigests periodDigests = new PeriodDigests();
+  private final KnownDigests knownDigests = new KnownDigests();
   private final long memtableBytes;
   private final TrackedLoop loop;
   private final StoreDirectory directory;
@@ -132,8 +132,8 @@ final class StoreState {
     return ParallelTasks.withAllThreads(loop, this::checkUsable);
   }
 
-  PeriodDigests getPeriodDigests() {
-    return periodDigests;
+  KnownDigests getKnownDigests() {
+    return knownDigests;
   }
 
   /** Returns the limits of the current topology. For the event loop only. */

@@ -53,7 +53,7 @@ import org.jspecify.annotations.Nullable;
 public final class PinnedSnapshot implements StoreSnapshot {
   private final StoreView view;
   private final ScanTranslator translator;
-  private final PeriodDigests periodDigests;
+  private final KnownDigests knownDigests;
   private final Memory memory;
   private final AtomicBoolean closed = new AtomicBoolean();
   private final ToLongBiFunction<String, Long> watermarkLimiter;
@@ -94,20 +94,20 @@ public final class PinnedSnapshot implements StoreSnapshot {
       };
 
   public PinnedSnapshot(
-      StoreView view, ScanTranslator translator, PeriodDigests periodDigests, Memory memory) {
-    this(view, translator, periodDigests, memory, (_, timeMs) -> timeMs);
+      StoreView view, ScanTranslator translator, KnownDigests knownDigests, Memory memory) {
+    this(view, translator, knownDigests, memory, (_, timeMs) -> timeMs);
   }
 
   private PinnedSnapshot(
       StoreView view,
       ScanTranslator translator,
-      PeriodDigests periodDigests,
+      KnownDigests knownDigests,
       Memory memory,
       ToLongBiFunction<String, Long> watermarkLimiter) {
     this.memory = memory;
     this.view = view;
     this.translator = translator;
-    this.periodDigests = periodDigests;
+    this.knownDigests = knownDigests;
     this.watermarkLimiter = watermarkLimiter;
     Map<String, Long> limitedMs = new TreeMap<>(view.progress().watermarksMs());
     limitedMs.replaceAll(watermarkLimiter::applyAsLong);
@@ -116,7 +116,7 @@ public final class PinnedSnapshot implements StoreSnapshot {
 
   /** Returns a snapshot that takes over this one, and whose watermarks are results of limiter. */
   public PinnedSnapshot limitWatermarks(ToLongBiFunction<String, Long> limiter) {
-    return new PinnedSnapshot(view, translator, periodDigests, memory, limiter);
+    return new PinnedSnapshot(view, translator, knownDigests, memory, limiter);
   }
 
   public Memory getMemory() {
@@ -161,12 +161,12 @@ public final class PinnedSnapshot implements StoreSnapshot {
 
   @Override
   public SealedRows getSealedRows() {
-    return new ViewSealedRows(view, translator);
+    return new ViewSealedRows(view, translator, knownDigests);
   }
 
   @Override
   public SavedRows getSavedRows() {
-    return new ViewSavedRows(view, translator, periodDigests);
+    return new ViewSavedRows(view, translator, knownDigests);
   }
 
   @Override
@@ -177,7 +177,7 @@ public final class PinnedSnapshot implements StoreSnapshot {
         view.withoutMemtables()
             .withProgress(durable.union(new Progress(Coverage.EMPTY, Map.of(), getRetention()))),
         new ScanTranslator(null, (_, _) -> {}),
-        periodDigests,
+        knownDigests,
         NO_MEMTABLES,
         watermarkLimiter);
   }

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link SavedRows} of one view. */
-record ViewSavedRows(StoreView view, ScanTranslator translator, PeriodDigests periodDigests)
+record ViewSavedRows(StoreView view, ScanTranslator translator, KnownDigests knownDigests)
     implements SavedRows {
   @Override
   public long findMinSavedAtMs(long dayStartMs) {
@@ -59,7 +59,8 @@ record ViewSavedRows(StoreView view, ScanTranslator translator, PeriodDigests pe
 
   @Override
   public List<RangeDigests> computeDigests(long dayStartMs, long[] cutoffsMs) {
-    return periodDigests
+    return knownDigests
+        .getPeriods()
         .takeRanges(dayStartMs, cutoffsMs)
         .filter(
             ranges ->

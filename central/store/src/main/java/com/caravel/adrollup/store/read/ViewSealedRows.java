@@ -34,8 +34,10 @@ import java.util.stream.Stream;
 final class ViewSealedRows implements SealedRows {
   private final StoreView view;
   private final ScanTranslator translator;
+  private final KnownDigests knownDigests;
 
-  ViewSealedRows(StoreView view, ScanTranslator translator) {
+  ViewSealedRows(StoreView view, ScanTranslator translator, KnownDigests knownDigests) {
+    this.knownDigests = knownDigests;
     this.view = view;
     this.translator = translator;
   }
@@ -55,6 +57,12 @@ final class ViewSealedRows implements SealedRows {
 
   @Override
   public NavigableMap<Long, RowDigest> computeAdvertiserDigests(long dayStartMs) {
+    return knownDigests
+        .takeSeal(getSealDigest(dayStartMs))
+        .orElseGet(() -> readAdvertiserDigests(dayStartMs));
+  }
+
+  private NavigableMap<Long, RowDigest> readAdvertiserDigests(long dayStartMs) {
     NavigableMap<Long, RowDigest> digests = new TreeMap<>();
     for (Segment segment : listSealedSegments(dayStartMs)) {
       for (RowRun run :

@@ -32,9 +32,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -49,12 +51,13 @@ public final class SealVerifier {
   private SealVerifier() {}
 
   /**
-   * Verifies the files of day, which no manifest names yet. Blocks.
+   * Verifies the files of day, which no manifest names yet, and returns the digests of its live
+   * rows by advertiser. Blocks.
    *
    * @throws IOException if a file is not the one that its content hash names
    * @throws InvalidSealException if it is, but has wrong contents
    */
-  public static void verifyDay(
+  public static NavigableMap<Long, RowDigest> verifyDay(
       NodeEnvironment environment, SealedDay day, RowDigest expectedRows, ParallelTasks tasks)
       throws IOException {
     tasks.processAll(day.listFiles(), file -> verifyContentHash(environment.disk(), file));
@@ -62,11 +65,16 @@ public final class SealVerifier {
     Contents contents =
         Manifest.describeSealedDay(day, 0)
             .openFiles(new StoreDirectory(environment, CorruptionListener.NONE));
+    NavigableMap<Long, RowDigest> digestsByAdvertiser = new ConcurrentSkipListMap<>();
     try {
       verifyDictionary(contents.dictionaries().getFirst().dictionary(), day, tasks);
       tasks.processAll(
           listChecks(
-              contents.partitions().getFirst(), day, expectedRows, environment.random().nextLong()),
+              contents.partitions().getFirst(),
+              day,
+              expectedRows,
+              environment.random().nextLong(),
+              digestsByAdvertiser),
           check -> {
             try {
               check.run();
@@ -80,6 +88,7 @@ public final class SealVerifier {
     } finally {
       contents.releaseFiles();
     }
+    return digestsByAdvertiser;
   }
 
   private static void verifyDictionary(Dictionary dictionary, SealedDay day, ParallelTasks tasks) {
@@ -99,7 +108,11 @@ public final class SealVerifier {
 
   /** Returns the longest checks first. */
   private static List<Runnable> listChecks(
-      Partition partition, SealedDay day, RowDigest expectedRows, long seed) {
+      Partition partition,
+      SealedDay day,
+      RowDigest expectedRows,
+      long seed,
+      Map<Long, RowDigest> digestsByAdvertiser) {
     List<Runnable> checks = new ArrayList<>();
     checks.add(() -> verifyDigest(partition, expectedRows));
 
@@ -135,7 +148,10 @@ public final class SealVerifier {
         .segments()
         .forEach(
             segment ->
-                checks.add(() -> new SegmentVerifier(segment).verifySegment(day.dayStartMs())));
+                checks.add(
+                    () ->
+                        new SegmentVerifier(segment)
+                            .verifySegment(day.dayStartMs(), digestsByAdvertiser)));
     return checks;
   }
 

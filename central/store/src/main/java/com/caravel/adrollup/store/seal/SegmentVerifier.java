@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.store.Grain;
+import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.store.row.RowBuffer;
@@ -14,6 +15,7 @@ import com.caravel.adrollup.store.segment.FilterProbes;
 import com.caravel.adrollup.store.segment.IdentityFilter;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.segment.SegmentMetadata;
+import java.util.Map;
 
 /** Recomputes from a segment's rows everything that lookups, scans and digests take on trust. */
 final class SegmentVerifier {
@@ -34,8 +36,11 @@ final class SegmentVerifier {
     block = new RowBuffer(segment.getIdWordCount(), Table.BLOCK_ROW_COUNT);
   }
 
-  /** Throws IllegalStateException at the first difference. */
-  void verifySegment(long dayStartMs) {
+  /**
+   * Throws IllegalStateException at the first difference. Adds the digests of the live rows to a
+   * concurrent map.
+   */
+  void verifySegment(long dayStartMs, Map<Long, RowDigest> digestsByAdvertiser) {
     checkCondition(!segment.isArchived(), "location");
     checkCondition(
         metadata.minTimeMs() >= dayStartMs
@@ -49,7 +54,15 @@ final class SegmentVerifier {
       checkCondition(
           run.sectionId() > previousSectionId && run.startRow() == endRow, "section table");
       checkCondition(segment.mayHaveAdvertiser(run.getAdvertiser()), "advertiser range");
+      RowDigest before = digests.sumHours();
       verifyRun(run);
+      if (Sections.getEventWeight(run.sectionId()) != 0) {
+        RowDigest after = digests.sumHours();
+        digestsByAdvertiser.merge(
+            run.getAdvertiser(),
+            new RowDigest(after.rowCount() - before.rowCount(), after.digest() - before.digest()),
+            RowDigest::plus);
+      }
       eventCount += (long) Sections.getEventWeight(run.sectionId()) * run.getRowCount();
       retractionCount += Sections.isRetraction(run.sectionId()) ? run.getRowCount() : 0;
       previousSectionId = run.sectionId();
