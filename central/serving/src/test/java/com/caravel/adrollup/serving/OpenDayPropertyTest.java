@@ -1,5 +1,9 @@
 package com.caravel.adrollup.serving;
 
+import com.caravel.adrollup.workload.WideQueries;
+import com.caravel.adrollup.workload.WideSchema;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.event.Event;
@@ -42,6 +46,15 @@ class OpenDayPropertyTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void reportsEqualTheShardsAndTheReference(int seed) throws IOException {
+    checkReports(seed, /* isWide= */ false);
+  }
+
+  @Test
+  void reportsByDeclaredDimensionsEqualTheShardsAndTheReference() throws IOException {
+    checkReports(1, /* isWide= */ true);
+  }
+
+  private void checkReports(int seed, boolean isWide) throws IOException {
     RandomGenerator random = new SplittableRandom(seed);
     ServingCluster cluster =
         new ServingCluster(
@@ -57,11 +70,21 @@ class OpenDayPropertyTest {
             seed % 2 == 0 ? 1_500 : 1 << 20);
     EventGenerator generator = ServingPropertyTest.createGenerator(seed);
     QueryGenerator queries = ServingPropertyTest.createQueries(random);
+    if (isWide) {
+      cluster.publishSchema(WideSchema.SCHEMA);
+      generator = new EventGenerator(generator.getCatalog().withWideSchema(), generator.getEventCount(), generator.getArrivalTimeMs(0), generator.getArrivalTimeMs(generator.getEventCount()));
+    }
+    int declaredCount = 0;
     int servedCount = 0;
-    for (int step = 0; step < STEP_COUNT; step++) {
+    for (int step = 0; step < (isWide ? STEP_COUNT / 2 : STEP_COUNT); step++) {
       sendEvents(cluster, createEvents(cluster, generator, random), random);
       for (int index = 0; index < QUERIES_PER_STEP; index++) {
         ObjectNode request = ServingPropertyTest.createRequest(queries, index, random);
+        Optional<ObjectNode> declared = isWide && !request.has("compare") && !request.has("subtotals") && !request.has("limit_per") ? WideQueries.replaceBreakdown(request, random) : Optional.empty();
+        if (declared.isPresent()) {
+          declared.get().remove("order_by");
+          declaredCount += ServingCluster.countServingRows(cluster.checkRequest(pickNode(cluster, random), declared.get())) > 0 ? 1 : 0;
+        }
         ObjectNode answer = cluster.checkRequest(pickNode(cluster, random), request);
         servedCount += ServingCluster.countServingRows(answer) > 0 ? 1 : 0;
         if (index == 0) {
@@ -79,7 +102,7 @@ class OpenDayPropertyTest {
       cluster.simulation.runFor(random.nextLong(2 * PERIOD_MS));
     }
     // No day is sealed, so these rows were all in tables of open days.
-    assertThat(servedCount).isGreaterThan(STEP_COUNT * QUERIES_PER_STEP / 5);
+    assertThat(servedCount).isGreaterThan(isWide ? 0 : STEP_COUNT * QUERIES_PER_STEP / 5);assertThat(declaredCount > 0).isEqualTo(isWide);
   }
 
   /** A tenth are copies or corrections of earlier events, which may not have arrived yet. */

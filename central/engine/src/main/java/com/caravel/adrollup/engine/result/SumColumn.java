@@ -86,6 +86,10 @@ public final class SumColumn {
     return fitsInLong(row) ? (double) lows[row] : getBigInteger(row).doubleValue();
   }
 
+  public SumColumn negateValues() {
+    return computeValues(lows.length, row -> getBigInteger(row).negate());
+  }
+
   int compareValues(int row, SumColumn other, int otherRow) {
     int comparison = Long.compare(getCarry(row), other.getCarry(otherRow));
     return comparison != 0 ? comparison : Long.compare(lows[row], other.lows[otherRow]);

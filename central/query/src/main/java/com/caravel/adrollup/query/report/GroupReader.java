@@ -1,5 +1,6 @@
 package com.caravel.adrollup.query.report;
 
+import java.util.Optional;
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
@@ -19,6 +20,16 @@ record GroupReader(ReportComposer composer, ClusterSession session) {
   /** The rows that all sources together return for one batch. */
   private static final int BATCH_ROW_COUNT = 1 << 19;
 
+  private static final Alternative NO_ALTERNATIVE = _ -> CompletableFuture.completedFuture(Optional.empty());
+
+  /** Another way to process about groupCount groups. It returns nothing if it declines. */
+  interface Alternative {
+    CompletableFuture<Optional<ScanStats>> processGroups(long groupCount);
+  }
+
+  /** The statistics of a range, and the most groups that it omitted of one source. */
+  private record Outcome(ScanStats stats, long omittedCount) {}
+
   /** Returns the rows of query, with its comparison, before its offset is applied. */
   CompletableFuture<PartialResult> fetchRows(ReportQuery query) {
     return composer.computeRows(query, session);
@@ -29,6 +40,11 @@ record GroupReader(ReportComposer composer, ClusterSession session) {
    * range of group hashes. One call of consumer runs at a time, on a query thread.
    */
   CompletableFuture<ScanStats> forEachBatch(ReportQuery query, Consumer<PartialResult> consumer) {
+    return forEachBatch(query, consumer, NO_ALTERNATIVE);
+  }
+
+  /** Works like the other overload, but first offers alternative a query of several batches. */
+  CompletableFuture<ScanStats> forEachBatch(ReportQuery query, Consumer<PartialResult> consumer, Alternative alternative) {
     List<ReportQuery> rangeQueries =
         query.options().comparisonRange() == null
             ? List.of(query)
@@ -40,12 +56,11 @@ record GroupReader(ReportComposer composer, ClusterSession session) {
         .thenCompose(
             sources -> {
               int sourceCount = sources.stream().mapToInt(GroupSources::getSourceCount).sum();
-              int rowCount = Math.ceilDiv(Math.min(BATCH_ROW_COUNT, getMaxRowCount()), sourceCount);
+              int rowCount = Math.ceilDiv(getBatchRowCount(), sourceCount);
               Deque<GroupSelection> ranges =
                   new ArrayDeque<>(
                       List.of(GroupSelection.ofHashRange(0, GroupHash.LIMIT, rowCount)));
-              return visitRanges(query, sources, ranges, consumer);
-            });
+              return visitRanges(query, sources, ranges, consumer, alternative); });
   }
 
   /** Returns the most rows that an answer may have. */
@@ -53,15 +68,16 @@ record GroupReader(ReportComposer composer, ClusterSession session) {
     return composer.operation().getMaxRowCount();
   }
 
-  ShardEngine getEngine() {
+  int getBatchRowCount() { return Math.min(BATCH_ROW_COUNT, getMaxRowCount()); }
+
+ShardEngine getEngine() {
     return composer.engine();
   }
 
   private CompletableFuture<ScanStats> visitRanges(
       ReportQuery query,
       List<GroupSources> sources,
-      Deque<GroupSelection> ranges,
-      Consumer<PartialResult> consumer) {
+      Deque<GroupSelection> ranges, Consumer<PartialResult> consumer, Alternative alternative) {
     GroupSelection range = ranges.removeFirst();
     return Futures.collectAll(
             sources.stream()
@@ -87,14 +103,10 @@ record GroupReader(ReportComposer composer, ClusterSession session) {
                                         query, results.getFirst(), results.getLast()));
                           }
                           // Every range has the statistics of the whole scan.
-                          return results.stream()
-                              .map(PartialResult::getStats)
-                              .reduce(ScanStats.NONE, ScanStats::plus);
+                          return new Outcome(ScanStats.sumStats(results), omittedCount);
                         }))
         .thenCompose(
-            stats ->
-                ranges.isEmpty()
-                    ? CompletableFuture.completedFuture(stats)
-                    : visitRanges(query, sources, ranges, consumer));
+            outcome -> ranges.isEmpty() ? CompletableFuture.completedFuture(outcome.stats())
+ : alternative.processGroups(outcome.omittedCount()).thenCompose(stats -> stats.map(CompletableFuture::completedFuture).orElseGet(() -> visitRanges(query, sources, ranges, consumer, NO_ALTERNATIVE))));
   }
 }

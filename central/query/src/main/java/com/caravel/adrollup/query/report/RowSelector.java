@@ -46,6 +46,11 @@ final class RowSelector {
     }
   }
 
+  /** Adds the sums of groups that were dropped elsewhere, whose keys are those of partitions. */
+  void addOthers(GroupTable others) {
+    dropped.add(others);
+  }
+
   /** Returns the rows in their order, with the number that the limit omits. */
   GroupTable finishRows() {
     GroupTable groups = limitPartitions();
