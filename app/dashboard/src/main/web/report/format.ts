@@ -48,9 +48,12 @@ export function formatMetric(
   if (metric === "cpc_micros") return formatMoney(value, currency, 4);
   if (isInMicros(metric)) return formatMoney(value, currency);
   const isRate = metric === "ctr" || metric === "conversion_rate";
+  if (isRate) return formatNumber(value, { style: "percent", minimumFractionDigits: 2 });
+  // A declared ratio may be far below 1.
+  const isSmall = Math.abs(Number(value)) < 0.1;
   return formatNumber(
     value,
-    isRate ? { style: "percent", minimumFractionDigits: 2 } : { maximumFractionDigits: 2 },
+    isSmall ? { maximumSignificantDigits: 2 } : { maximumFractionDigits: 2 },
   );
 }
 

@@ -51,36 +51,66 @@ class ReportShapePropertyTest {
   @ValueSource(strings = {"campaign", "day", "device", "campaign day", "publisher", ""})
   void largePartitionsMatchTheReference(String keys) throws IOException {
     RandomGenerator random = new SplittableRandom(keys.hashCode());
-    List<Event> events = IntStream.range(0, 2 * EVENT_COUNT).mapToObj(index -> generateEvent(index, random)).toList();
-    StoreCluster cluster = new StoreCluster(2, Settings.DEFAULTS.with("store_rollup_min_rows", "1").with("max_result_rows", "800"), events);
+    List<Event> events =
+        IntStream.range(0, 2 * EVENT_COUNT)
+            .mapToObj(index -> generateEvent(index, random))
+            .toList();
+    StoreCluster cluster =
+        new StoreCluster(
+            2,
+            Settings.DEFAULTS.with("store_rollup_min_rows", "1").with("max_result_rows", "800"),
+            events);
     for (int index = 0; index < 8; index++) {
-      ObjectNode request = Json.MAPPER.createObjectNode().put("from", START_MS + DAY_MS / 3).put("to", START_MS + 3 * DAY_MS + 1).put("totals", true).put("row_count", true);
+      ObjectNode request =
+          Json.MAPPER
+              .createObjectNode()
+              .put("from", START_MS + DAY_MS / 3)
+              .put("to", START_MS + 3 * DAY_MS + 1)
+              .put("totals", true)
+              .put("row_count", true);
       List<String> partitionKeys = keys.isEmpty() ? List.of() : List.of(keys.split(" "));
       partitionKeys.forEach(request.putArray("group_by").add("placement")::add);
       request.putArray("metrics").add("cost_micros").add("revenue_micros");
-      partitionKeys.forEach(request.putObject("limit_per").put("limit", 1 + index % 2).put("others", index % 3 != 0).putArray("keys")::add);
-      request.putArray("order_by").addObject()
-          .put("field", selectElement(List.of("cost_micros", "revenue_micros", "placement", "clicks"), random))
+      partitionKeys.forEach(
+          request
+                  .putObject("limit_per")
+                  .put("limit", 1 + index % 2)
+                  .put("others", index % 3 != 0)
+                  .putArray("keys")
+              ::add);
+      request
+          .putArray("order_by")
+          .addObject()
+          .put(
+              "field",
+              selectElement(
+                  List.of("cost_micros", "revenue_micros", "placement", "clicks"), random))
           .put("direction", random.nextBoolean() ? "asc" : "desc");
       if (index >= 5) {
-        request.putArray("having").addObject().put("metric", "cost_micros").put("op", "gt").put("value", 995);
+        request
+            .putArray("having")
+            .addObject()
+            .put("metric", "cost_micros")
+            .put("op", "gt")
+            .put("value", 995);
       }
       checkReport(cluster, events, request, index);
     }
   }
 
-  private static void checkReport(StoreCluster cluster, List<Event> events, ObjectNode request, long seed) throws IOException {
-      ByteArrayOutputStream output = new ByteArrayOutputStream();
-      JsonReportWriter.writeReport(
-          cluster.executeQuery(ReportQueryParser.parseQuery(request.toString())), output);
-      ObjectNode actual = (ObjectNode) Json.MAPPER.readTree(output.toByteArray());
-      JsonNode expected =
-          Json.MAPPER.readTree(new ReferenceShape(request, events).computeAnswer().toString());
-      assertThat(
-              (Object)
-                  actual.retain("rows", "others", "subtotals", "totals", "truncated", "row_count"))
-          .as("seed=%d request=%s", seed, request)
-          .isEqualTo(expected);
+  private static void checkReport(
+      StoreCluster cluster, List<Event> events, ObjectNode request, long seed) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    JsonReportWriter.writeReport(
+        cluster.executeQuery(ReportQueryParser.parseQuery(request.toString())), output);
+    ObjectNode actual = (ObjectNode) Json.MAPPER.readTree(output.toByteArray());
+    JsonNode expected =
+        Json.MAPPER.readTree(new ReferenceShape(request, events).computeAnswer().toString());
+    assertThat(
+            (Object)
+                actual.retain("rows", "others", "subtotals", "totals", "truncated", "row_count"))
+        .as("seed=%d request=%s", seed, request)
+        .isEqualTo(expected);
   }
 
   private static ObjectNode generateRequest(RandomGenerator random) {

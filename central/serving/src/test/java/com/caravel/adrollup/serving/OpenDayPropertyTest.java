@@ -1,22 +1,22 @@
 package com.caravel.adrollup.serving;
 
-import com.caravel.adrollup.workload.WideQueries;
-import com.caravel.adrollup.workload.WideSchema;
-import java.util.Optional;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.workload.EventGenerator;
 import com.caravel.adrollup.workload.QueryGenerator;
+import com.caravel.adrollup.workload.WideQueries;
+import com.caravel.adrollup.workload.WideSchema;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -72,7 +72,12 @@ class OpenDayPropertyTest {
     QueryGenerator queries = ServingPropertyTest.createQueries(random);
     if (isWide) {
       cluster.publishSchema(WideSchema.SCHEMA);
-      generator = new EventGenerator(generator.getCatalog().withWideSchema(), generator.getEventCount(), generator.getArrivalTimeMs(0), generator.getArrivalTimeMs(generator.getEventCount()));
+      generator =
+          new EventGenerator(
+              generator.getCatalog().withWideSchema(),
+              generator.getEventCount(),
+              generator.getArrivalTimeMs(0),
+              generator.getArrivalTimeMs(generator.getEventCount()));
     }
     int declaredCount = 0;
     int servedCount = 0;
@@ -80,10 +85,21 @@ class OpenDayPropertyTest {
       sendEvents(cluster, createEvents(cluster, generator, random), random);
       for (int index = 0; index < QUERIES_PER_STEP; index++) {
         ObjectNode request = ServingPropertyTest.createRequest(queries, index, random);
-        Optional<ObjectNode> declared = isWide && !request.has("compare") && !request.has("subtotals") && !request.has("limit_per") ? WideQueries.replaceBreakdown(request, random) : Optional.empty();
+        Optional<ObjectNode> declared =
+            isWide
+                    && !request.has("compare")
+                    && !request.has("subtotals")
+                    && !request.has("limit_per")
+                ? WideQueries.replaceBreakdown(request, random)
+                : Optional.empty();
         if (declared.isPresent()) {
           declared.get().remove("order_by");
-          declaredCount += ServingCluster.countServingRows(cluster.checkRequest(pickNode(cluster, random), declared.get())) > 0 ? 1 : 0;
+          declaredCount +=
+              ServingCluster.countServingRows(
+                          cluster.checkRequest(pickNode(cluster, random), declared.get()))
+                      > 0
+                  ? 1
+                  : 0;
         }
         ObjectNode answer = cluster.checkRequest(pickNode(cluster, random), request);
         servedCount += ServingCluster.countServingRows(answer) > 0 ? 1 : 0;
@@ -102,7 +118,8 @@ class OpenDayPropertyTest {
       cluster.simulation.runFor(random.nextLong(2 * PERIOD_MS));
     }
     // No day is sealed, so these rows were all in tables of open days.
-    assertThat(servedCount).isGreaterThan(isWide ? 0 : STEP_COUNT * QUERIES_PER_STEP / 5);assertThat(declaredCount > 0).isEqualTo(isWide);
+    assertThat(servedCount).isGreaterThan(isWide ? 0 : STEP_COUNT * QUERIES_PER_STEP / 5);
+    assertThat(declaredCount > 0).isEqualTo(isWide);
   }
 
   /** A tenth are copies or corrections of earlier events, which may not have arrived yet. */

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.query.report;
 
-import java.util.Optional;
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
@@ -12,6 +11,7 @@ import com.caravel.adrollup.transport.Futures;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -20,7 +20,8 @@ record GroupReader(ReportComposer composer, ClusterSession session) {
   /** The rows that all sources together return for one batch. */
   private static final int BATCH_ROW_COUNT = 1 << 19;
 
-  private static final Alternative NO_ALTERNATIVE = _ -> CompletableFuture.completedFuture(Optional.empty());
+  private static final Alternative NO_ALTERNATIVE =
+      _ -> CompletableFuture.completedFuture(Optional.empty());
 
   /** Another way to process about groupCount groups. It returns nothing if it declines. */
   interface Alternative {
@@ -44,7 +45,8 @@ record GroupReader(ReportComposer composer, ClusterSession session) {
   }
 
   /** Works like the other overload, but first offers alternative a query of several batches. */
-  CompletableFuture<ScanStats> forEachBatch(ReportQuery query, Consumer<PartialResult> consumer, Alternative alternative) {
+  CompletableFuture<ScanStats> forEachBatch(
+      ReportQuery query, Consumer<PartialResult> consumer, Alternative alternative) {
     List<ReportQuery> rangeQueries =
         query.options().comparisonRange() == null
             ? List.of(query)
@@ -60,7 +62,8 @@ record GroupReader(ReportComposer composer, ClusterSession session) {
               Deque<GroupSelection> ranges =
                   new ArrayDeque<>(
                       List.of(GroupSelection.ofHashRange(0, GroupHash.LIMIT, rowCount)));
-              return visitRanges(query, sources, ranges, consumer, alternative); });
+              return visitRanges(query, sources, ranges, consumer, alternative);
+            });
   }
 
   /** Returns the most rows that an answer may have. */
@@ -68,16 +71,20 @@ record GroupReader(ReportComposer composer, ClusterSession session) {
     return composer.operation().getMaxRowCount();
   }
 
-  int getBatchRowCount() { return Math.min(BATCH_ROW_COUNT, getMaxRowCount()); }
+  int getBatchRowCount() {
+    return Math.min(BATCH_ROW_COUNT, getMaxRowCount());
+  }
 
-ShardEngine getEngine() {
+  ShardEngine getEngine() {
     return composer.engine();
   }
 
   private CompletableFuture<ScanStats> visitRanges(
       ReportQuery query,
       List<GroupSources> sources,
-      Deque<GroupSelection> ranges, Consumer<PartialResult> consumer, Alternative alternative) {
+      Deque<GroupSelection> ranges,
+      Consumer<PartialResult> consumer,
+      Alternative alternative) {
     GroupSelection range = ranges.removeFirst();
     return Futures.collectAll(
             sources.stream()
@@ -106,7 +113,22 @@ ShardEngine getEngine() {
                           return new Outcome(ScanStats.sumStats(results), omittedCount);
                         }))
         .thenCompose(
-            outcome -> ranges.isEmpty() ? CompletableFuture.completedFuture(outcome.stats())
- : alternative.processGroups(outcome.omittedCount()).thenCompose(stats -> stats.map(CompletableFuture::completedFuture).orElseGet(() -> visitRanges(query, sources, ranges, consumer, NO_ALTERNATIVE))));
+            outcome ->
+                ranges.isEmpty()
+                    ? CompletableFuture.completedFuture(outcome.stats())
+                    : alternative
+                        .processGroups(outcome.omittedCount())
+                        .thenCompose(
+                            stats ->
+                                stats
+                                    .map(CompletableFuture::completedFuture)
+                                    .orElseGet(
+                                        () ->
+                                            visitRanges(
+                                                query,
+                                                sources,
+                                                ranges,
+                                                consumer,
+                                                NO_ALTERNATIVE))));
   }
 }

@@ -22,13 +22,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * Computes {@code limit_per} by one top-N report for each partition, if those are few and large. The
- * sources then prune their groups, instead of passing all of them through the coordinator.
+ * Computes {@code limit_per} by one top-N report for each partition, if those are few and large.
+ * The sources then prune their groups, instead of passing all of them through the coordinator.
  *
  * @param plain selects all groups of {@code query}
  * @param selector receives the leading rows and the others
  */
-record PartitionSearch(GroupReader reader, ReportQuery query, ReportQuery plain, RowSelector selector) {
+record PartitionSearch(
+    GroupReader reader, ReportQuery query, ReportQuery plain, RowSelector selector) {
   private static final int MAX_PARTITION_COUNT = 1_000;
   private static final int CONCURRENT_REPORT_COUNT = 4;
 
@@ -38,11 +39,15 @@ record PartitionSearch(GroupReader reader, ReportQuery query, ReportQuery plain,
    */
   private static final int CLUSTERED_BATCH_DIVISOR = 32;
 
-  /** Returns the statistics of the search, or nothing if reading all {@code groupCount} is better. */
+  /**
+   * Returns the statistics of the search, or nothing if reading all {@code groupCount} is better.
+   */
   CompletableFuture<Optional<ScanStats>> findLeadingRows(long groupCount) {
     List<GroupKey> keys = getLimit().keys();
-    int divisor = keys.stream().anyMatch(PartitionSearch::isClustered) ? CLUSTERED_BATCH_DIVISOR : 2;
-    int maxCount = (int) Math.min(MAX_PARTITION_COUNT, groupCount * divisor / reader.getBatchRowCount());
+    int divisor =
+        keys.stream().anyMatch(PartitionSearch::isClustered) ? CLUSTERED_BATCH_DIVISOR : 2;
+    int maxCount =
+        (int) Math.min(MAX_PARTITION_COUNT, groupCount * divisor / reader.getBatchRowCount());
     if (maxCount == 0
         || plain.options().comparisonRange() != null
         || !plain.currencyPeriods().isEmpty()
@@ -56,24 +61,32 @@ record PartitionSearch(GroupReader reader, ReportQuery query, ReportQuery plain,
             partitions ->
                 partitions.isTruncated() || partitions.getRowCount() == 0
                     ? CompletableFuture.completedFuture(Optional.empty())
-                    : searchPartitions(partitions, 0, partitions.getStats()).thenApply(Optional::of));
+                    : searchPartitions(partitions, 0, partitions.getStats())
+                        .thenApply(Optional::of));
   }
 
-  private CompletableFuture<ScanStats> searchPartitions(PartialResult partitions, int start, ScanStats stats) {
+  private CompletableFuture<ScanStats> searchPartitions(
+      PartialResult partitions, int start, ScanStats stats) {
     int end = Math.min(partitions.getRowCount(), start + CONCURRENT_REPORT_COUNT);
     if (start == end) {
       return CompletableFuture.completedFuture(stats);
     }
-    return Futures.collectAll(IntStream.range(start, end).mapToObj(row -> reader.fetchRows(createQuery(partitions, row))).toList())
+    return Futures.collectAll(
+            IntStream.range(start, end)
+                .mapToObj(row -> reader.fetchRows(createQuery(partitions, row)))
+                .toList())
         .thenCompose(
             reports ->
-                reader.getEngine().runTask(
-                    () -> {
-                      for (int row = start; row < end; row++) {
-                        addRows(partitions.selectRows(new int[] {row}), reports.get(row - start));
-                      }
-                      return stats.plus(ScanStats.sumStats(reports));
-                    }))
+                reader
+                    .getEngine()
+                    .runTask(
+                        () -> {
+                          for (int row = start; row < end; row++) {
+                            addRows(
+                                partitions.selectRows(new int[] {row}), reports.get(row - start));
+                          }
+                          return stats.plus(ScanStats.sumStats(reports));
+                        }))
         .thenCompose(sum -> searchPartitions(partitions, end, sum));
   }
 
@@ -83,14 +96,19 @@ record PartitionSearch(GroupReader reader, ReportQuery query, ReportQuery plain,
     if (getLimit().others() && report.isTruncated()) {
       PartialResult negated =
           report
-              .withKeys(getLimit().keys().stream().map(key -> report.getKeyColumn(plain.groupBy().indexOf(key))).toList())
+              .withKeys(
+                  getLimit().keys().stream()
+                      .map(key -> report.getKeyColumn(plain.groupBy().indexOf(key)))
+                      .toList())
               .withSums(plain.getRequiredSums(), sum -> report.getSums(sum).negateValues());
-      selector.addOthers(new GroupTable(ResultMerger.mergeResults(List.of(partition, negated)), null));
+      selector.addOthers(
+          new GroupTable(ResultMerger.mergeResults(List.of(partition, negated)), null));
     }
   }
 
   private ReportQuery createQuery(PartialResult partitions, int row) {
-    ReportQueryBuilder builder = plain.toBuilder().having(query.having()).orderBy(query.orderBy()).limit(getLimit().limit());
+    ReportQueryBuilder builder =
+        plain.toBuilder().having(query.having()).orderBy(query.orderBy()).limit(getLimit().limit());
     Filter filter = plain.filter();
     for (int index = 0; index < getLimit().keys().size(); index++) {
       if (getLimit().keys().get(index) instanceof DimensionKey(Dimension dimension)) {
@@ -98,10 +116,15 @@ record PartitionSearch(GroupReader reader, ReportQuery query, ReportQuery plain,
             filter.and(
                 dimension.isNumeric()
                     ? new Filter.IdIn(dimension, List.of(partitions.getLongKey(index, row)))
-                    : new Filter.TextIn(dimension, List.of(new String(partitions.getTextKey(index, row), StandardCharsets.UTF_8))));
+                    : new Filter.TextIn(
+                        dimension,
+                        List.of(
+                            new String(
+                                partitions.getTextKey(index, row), StandardCharsets.UTF_8))));
       } else {
         long fromMs = Math.max(plain.fromMs(), partitions.getLongKey(index, row));
-        builder.range(fromMs, Math.min(plain.toMs(), TimeBuckets.of(plain).findBucket(fromMs).endMs()));
+        builder.range(
+            fromMs, Math.min(plain.toMs(), TimeBuckets.of(plain).findBucket(fromMs).endMs()));
       }
     }
     return builder.filter(filter).build();
@@ -118,7 +141,9 @@ record PartitionSearch(GroupReader reader, ReportQuery query, ReportQuery plain,
   }
 
   private static boolean isClustered(GroupKey key) {
-    return !(key instanceof DimensionKey(Dimension dimension)) || dimension.getGroup() == DimensionGroup.AD || dimension.getGroup() == DimensionGroup.INVENTORY;
+    return !(key instanceof DimensionKey(Dimension dimension))
+        || dimension.getGroup() == DimensionGroup.AD
+        || dimension.getGroup() == DimensionGroup.INVENTORY;
   }
 
   private ReportShape.PartitionLimit getLimit() {

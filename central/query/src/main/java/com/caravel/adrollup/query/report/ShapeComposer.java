@@ -67,7 +67,10 @@ record ShapeComposer(GroupReader reader) {
         query.options().shape().limitPer() == null
             ? fetchTable(plain).thenApply(List::of)
             : reader
-                .forEachBatch(plain, batch -> selector.addGroups(GroupTable.fromRows(plain, batch)), new PartitionSearch(reader, query, plain, selector)::findLeadingRows)
+                .forEachBatch(
+                    plain,
+                    batch -> selector.addGroups(GroupTable.fromRows(plain, batch)),
+                    new PartitionSearch(reader, query, plain, selector)::findLeadingRows)
                 .thenCompose(
                     stats ->
                         reader.getEngine().runTask(() -> finishTables(query, selector, stats)));

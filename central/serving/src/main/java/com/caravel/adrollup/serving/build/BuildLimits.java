@@ -32,6 +32,7 @@ public record BuildLimits(
 
   private static final long MAX_DENSE_BYTES = 80 << 20;
   private static final int DENSE_COPY_COUNT = 5;
+  private static final int DECLARED_ENTRY_FACTOR = 8;
   private static final double MIN_DECLARED_BYTES_PER_EVENT = 3;
   private static final double BYTES_PER_EVENT_AND_DECLARED_DIMENSION = 0.5;
 
@@ -49,6 +50,12 @@ public record BuildLimits(
     long dimensionCount = spec.dimensions().stream().filter(Dimension::isDeclared).count();
     return MIN_DECLARED_BYTES_PER_EVENT
         + BYTES_PER_EVENT_AND_DECLARED_DIMENSION * (double) dimensionCount;
+  }
+
+  /** Choosing among the rollups of declared dimensions takes longer, so it needs more entries. */
+  long getMinRollupEntryCount(TableSpec spec) {
+    return (long) minRollupEntryCount
+        * (spec.dimensions().stream().anyMatch(Dimension::isDeclared) ? DECLARED_ENTRY_FACTOR : 1);
   }
 
   /** Returns the most rows of {@code stride} words that are summed in one piece. */

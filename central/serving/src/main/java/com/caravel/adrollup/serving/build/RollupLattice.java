@@ -68,6 +68,19 @@ final class RollupLattice {
 
   private final List<AxisCodes> axes;
 
+  /** Creates a lattice of only the base. A whole one would take most of a small table's build. */
+  RollupLattice(List<AxisCodes> axes) {
+    this.axes = axes;
+    size = 1;
+    regularSize = 1;
+    builtInAxisCount = 0;
+    steps = new int[axes.size()];
+    maxDepths = new int[axes.size()];
+    depths = new int[][] {axes.stream().mapToInt(AxisCodes::getDepth).toArray()};
+    coveredIds = new int[][] {{0}};
+    reportShares = new double[1];
+  }
+
   /** Reports that read nothing of {@code requiredAxis}, unless it is -1, use other tables. */
   RollupLattice(List<Axis> definitions, List<AxisCodes> axes, int requiredAxis) {
     this.axes = axes;

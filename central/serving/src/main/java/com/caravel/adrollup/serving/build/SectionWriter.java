@@ -43,9 +43,6 @@ final class SectionWriter {
   /** A large parent is summed in hash tables first if it has this many times the entries. */
   private static final int MIN_COMBINED_RATIO = 2;
 
-  /** Choosing among the rollups of declared dimensions takes longer, so it needs more entries. */
-  private static final int DECLARED_ENTRY_FACTOR = 8;
-
   private final TableSpec spec;
   private final RowLayout layout;
   private final RollupLattice lattice;
@@ -100,10 +97,7 @@ final class SectionWriter {
     rollups.clear();
     double budgetBytes = limits.bytesPerEvent() * section.eventCount;
     RowSet entries = writeRows(lattice.getBaseId(), rows, null, 0);
-    if (entries.count()
-            >= (long) limits.minRollupEntryCount()
-                * (lattice.isDaily(0) ? DECLARED_ENTRY_FACTOR : 1)
-        && budgetBytes > 0) {
+    if (entries.count() >= limits.getMinRollupEntryCount(spec) && budgetBytes > 0) {
       writeRareTypes(entries);
       TimeGrid dailyGrid =
           lattice.isDaily(0)

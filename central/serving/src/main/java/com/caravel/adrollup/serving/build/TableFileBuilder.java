@@ -264,7 +264,11 @@ public final class TableFileBuilder implements Closeable {
             ? packSections(layout)
             : sortSections(layout);
     stagedRows.releaseRows();
-    RollupLattice lattice = new RollupLattice(axes, codes, findPartitionAxis());
+    long minRowCount = limits.getMinRollupEntryCount(spec);
+    RollupLattice lattice =
+        totals.stream().allMatch(section -> section.rowCount < minRowCount)
+            ? new RollupLattice(codes)
+            : new RollupLattice(axes, codes, findPartitionAxis());
     SectionWriter sectionWriter =
         new SectionWriter(spec, layout, lattice, limits, writer, scratch, helpers);
     List<Section> sections = new ArrayList<>();
