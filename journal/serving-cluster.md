@@ -87,17 +87,7 @@ The median latency was 4 to 13 ms **higher** with tables in the two warm pairs. 
 
 ## Remaining steps
 
-**Skip the shards that have no delta.** This removes most of a small report's cost.
-
-1. A replica keeps, for each sealed day, the set of buckets that have unsealed rows, and a number that changes with any seal or set. A set by day alone would nearly always be non-empty.
-2. The probe that coordinators already send carries that number beside the snapshot's watermarks, and the sets when it has changed.
-3. If the coordinator's layout has the seals that the probes name, the scan carries that layout's digest, which the holder checks.
-4. The session leaves out each shard whose set lacks the bucket, and counts its probe's watermarks instead. A report with `min_watermark`, or a probe older than a purge or about 500 ms, calls the shard.
-5. With no shard to call, the report is one message to its holder.
-
-It helps only ranges without an open day.
-
-**Also open,** beside [the gaps in a report's path](serving-routing.md#what-stands-in-the-way):
+Shards without a delta are [now skipped](report-round-trips.md). Still open, beside [the gaps in a report's path](serving-routing.md#what-stands-in-the-way):
 
 - Reconciliation runs do not recount tables. Each node recounts [a sample](open-day-tables.md#open).
 - Archived days do not use tables.

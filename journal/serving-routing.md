@@ -84,12 +84,10 @@ The profile of the smaller advertisers' dashboards is flat. Decoding requests to
 
 | Gap | Next step |
 |---|---|
-| Every report calls every shard, which is 16 of a small report's 17 calls. | [Skipping shards](serving-cluster.md#remaining-steps) is not built. It helps only ranges without an open day, 29% of the smaller advertisers' dashboards above, and makes their answers older. |
+| A report with an open day calls every shard. | [Shards could push their newest rows](report-round-trips.md#not-built). |
 | A top 1,000 by placement fetches 2,020 rows from each of 64 slots, because its bound assumes that all share a group. | Slots return the hashes of their dictionary's values, whose greatest multiplicity replaces 64 in the bound. |
-| A shard with many ordinary groups scans twice for a top-N. | Keep the first pass's groups for the lookup. |
 | Each pass of an exchange scans the shards' rows again, and on all nodes also the tables. | Passes by ranges of a key, which skip leaves; shards spill the chunks of one scan to disk. |
 | Lookups of keys are JSON. | A binary list, like the deltas |
-| The shards' fallback has no share of its own; only admission bounds it. | A class of its own in the scheduler |
 | `"source": "shards"`, comparisons, large limits and the candidates of a Bloom filter still use delegates and windows of hashes. | Move the exchange into the query module, and delete those. |
 | Reports of several advertisers read open days from the shards. | Confirm a cutoff for all advertisers |
 | A slow coordinator forwards only the shards' part of its reports. | Forward the whole report. |

@@ -194,7 +194,8 @@ public final class QueryService {
             Striping.DISABLED);
     ShardTask<T> task = new ShardTask<>(0, true, (_, control) -> work.apply(control), () -> {});
     // The caller's cancellation stops the work, so a predicted timeout does not end it early.
-    SessionAdmission session = new SessionAdmission(environment, admission, options, _ -> {});
+    SessionAdmission session =
+        new SessionAdmission(environment, admission, options, false, _ -> {});
     session.recordWork(1_000_000 * priorCostMs);
     return session.runTask(
         false, true, _ -> CompletableFuture.completedFuture(task), new Cancellation());
@@ -208,6 +209,11 @@ public final class QueryService {
   /** While {@code check} is true, coordinators avoid this node, and it forwards its reports. */
   public void setSlowCheck(BooleanSupplier check) {
     loop.execute(() -> sessions.setSlowCheck(check));
+  }
+
+  /** While {@code check} is true, large complex queries read this node's replica on idle cores. */
+  public void setRebuildCheck(BooleanSupplier check) {
+    loop.execute(() -> admission.setRebuildCheck(check));
   }
 
   /** Pins this node's replica for one short task, or throws. Call it on the event loop. */

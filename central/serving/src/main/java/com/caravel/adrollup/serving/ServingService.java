@@ -48,6 +48,7 @@ public final class ServingService {
     maintainer = new TableMaintainer(environment, catalog, store, storeBytes);
     recounter = new TableRecounter(environment, catalog, store, maintainer);
     router = new TableRouter(queries, catalog, store, index);
+    queries.setRebuildCheck(maintainer::isBuildingSealedTable);
     new SealExporter(environment, index).registerEndpoints();
   }
 

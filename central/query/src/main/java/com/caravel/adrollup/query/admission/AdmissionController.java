@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * A replica's tasks. It refuses none: it orders them, and publishes their backlog so that
@@ -88,6 +89,7 @@ public final class AdmissionController {
   /** The thread time after which the code counts as compiled. */
   private final AtomicLong coldThreadMs = new AtomicLong();
 
+  private BooleanSupplier rebuildCheck = () -> false;
   private double meanCostMs = 10;
   private NodeLoad load = NodeLoad.IDLE;
   private long loadExpiryMs;
@@ -106,6 +108,15 @@ public final class AdmissionController {
   /** Makes this node accept a longer backlog until its queries have run for a while. */
   public void recordColdStart() {
     coldThreadMs.set(COLD_MS_PER_THREAD * threadCount);
+  }
+
+  /** While {@code check} is true, new large complex queries read the shard on idle cores only. */
+  public void setRebuildCheck(BooleanSupplier check) {
+    rebuildCheck = check;
+  }
+
+  boolean isRebuilding() {
+    return rebuildCheck.getAsBoolean();
   }
 
   /** Returns the backlog of the tasks for which a client waits. */

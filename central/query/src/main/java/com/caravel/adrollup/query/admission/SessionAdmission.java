@@ -50,17 +50,24 @@ public final class SessionAdmission {
   private final long arrivalTimeMs;
   private final long baseRank;
   private final boolean isFlood;
+  private final boolean yieldsToRebuild;
   private final Set<AdmittedTask> tasks = new LinkedHashSet<>();
   private final AtomicLong attainedNanos = new AtomicLong();
   private final AtomicLong threadMs = new AtomicLong();
   private boolean closed;
   private volatile boolean hasAnswered;
 
-  /** Creates the policy. {@code abortAction} fails a running query that cannot meet its timeout. */
+  /**
+   * Creates the policy.
+   *
+   * @param readsShard whether the tasks read the shard's store, as opposed to serving tables
+   * @param abortAction fails a running query that cannot meet its timeout
+   */
   public SessionAdmission(
       NodeEnvironment environment,
       AdmissionController controller,
       SessionOptions options,
+      boolean readsShard,
       Consumer<ServiceException> abortAction) {
     this.environment = environment;
     this.controller = controller;
@@ -73,6 +80,8 @@ public final class SessionAdmission {
         !FlowKeys.isSimpleFlow(getFlowKey())
             && !isBackground()
             && controller.countFlowTasks(getFlowKey()) >= MIN_FLOOD_TASK_COUNT;
+    yieldsToRebuild =
+        readsShard && !FlowKeys.isSimpleFlow(getFlowKey()) && controller.isRebuilding();
   }
 
   /**
@@ -128,7 +137,7 @@ public final class SessionAdmission {
     if (costMs <= largeCostMs) {
       return Priority.NORMAL;
     }
-    if (isBackground()) {
+    if (isBackground() || yieldsToRebuild) {
       return Priority.LOW;
     }
     return FlowKeys.isSimpleFlow(getFlowKey()) && !isHuge(costMs) ? Priority.NORMAL : Priority.BULK;

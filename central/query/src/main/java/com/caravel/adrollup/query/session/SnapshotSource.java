@@ -56,7 +56,7 @@ final class SnapshotSource implements SessionSource {
     this.readListener = readListener;
     this.environment = environment;
     this.snapshotSupplier = snapshotSupplier;
-    this.admission = new SessionAdmission(environment, admission, options, this::abortCalls);
+    this.admission = new SessionAdmission(environment, admission, options, true, this::abortCalls);
 
     pinSnapshot(
         environment.clock().getMonotonicMs()

@@ -54,6 +54,20 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void largeComplexTasksYieldToARebuildAndTheirExcessIsRefused() {
+    admission.setRebuildCheck(() -> true);
+
+    assertThat(startTask(COMPLEX_FLOW, 50).getPriority()).isEqualTo(Priority.NORMAL);
+    assertThat(startTask(1, 500).getPriority()).isEqualTo(Priority.NORMAL);
+    assertThat(startTasks(COMPLEX_FLOW, 6, 20_000))
+        .extracting(JobControl::getPriority)
+        .containsOnly(Priority.LOW);
+    simulation.runFor(10);
+    assertThat(getHeadroom(COMPLEX_FLOW).anyMs()).isNegative();
+    assertThat(getHeadroom(2).anyMs()).isPositive();
+  }
+
+  @Test
   void floodOfCheapComplexTasksRunsOnIdleCores() {
     List<JobControl> flood = startTasks(COMPLEX_FLOW, 20, 10);
 
@@ -212,7 +226,7 @@ class AdmissionControllerTest {
             },
             () -> {});
     var _ =
-        new SessionAdmission(environment, admission, options, _ -> {})
+        new SessionAdmission(environment, admission, options, true, _ -> {})
             .runTask(
                 false,
                 preemptible,

@@ -269,6 +269,11 @@ public final class TableMaintainer {
             });
   }
 
+  /** Returns whether a job builds or copies a table of a sealed day. */
+  public boolean isBuildingSealedTable() {
+    return runningKeys.stream().anyMatch(key -> key.saved().isSealed());
+  }
+
   private void handleAnnouncement(Copy copy) {
     TableKey key = copy.id().key();
     if (copy.isComplete()
