@@ -25,7 +25,7 @@ record CacheShare(long freshBytes, long backlogBytes) {
     return new CacheShare(freshBytes + other.freshBytes, backlogBytes + other.backlogBytes);
   }
 
-  long getUsableBytes(boolean hasBacklog) {
-    return freshBytes + (hasBacklog ? backlogBytes : 0);
+  long getTotalBytes() {
+    return freshBytes + backlogBytes;
   }
 }

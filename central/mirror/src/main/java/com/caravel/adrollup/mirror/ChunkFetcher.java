@@ -119,6 +119,9 @@ final class ChunkFetcher {
       remaining = remaining.difference(fetch.run().toCoverage());
       startFetch(fetch, 2 * chunkBytes);
     }
+    if (!remaining.isEmpty()) {
+      context.workers().requestSpares();
+    }
   }
 
   Coverage getOutstanding() {

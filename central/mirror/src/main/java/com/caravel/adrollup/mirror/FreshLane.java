@@ -40,6 +40,7 @@ final class FreshLane implements ChunkFetcher.Listener {
   private long retainedSequence;
   private long cachedBytes;
   private long capacityBytes;
+  private long retainedBytes;
   private long lastBlockedMs;
 
   /**
@@ -70,7 +71,8 @@ final class FreshLane implements ChunkFetcher.Listener {
     }
   }
 
-  void runMaintenance(long newCapacityBytes) {
+  void runMaintenance(long newCapacityBytes, long newRetainedBytes) {
+    retainedBytes = newRetainedBytes;
     capacityBytes = newCapacityBytes;
     increments.removeIf(increment -> isOlderThan(increment, MAX_INCREMENT_AGE_MS));
     evictEntries();
@@ -201,7 +203,9 @@ final class FreshLane implements ChunkFetcher.Listener {
   private void evictEntries() {
     while (!entriesBySequence.isEmpty()) {
       Entry entry = entriesBySequence.firstEntry().getValue();
-      boolean overCapacity = cachedBytes > capacityBytes && entriesBySequence.size() > 1;
+      long limitBytes =
+          entriesBySequence.firstKey() < unreadSequence ? retainedBytes : capacityBytes;
+      boolean overCapacity = cachedBytes > limitBytes && entriesBySequence.size() > 1;
       if (!overCapacity
           && context.getNowMs() - entry.timeMs() < context.scaleTimeoutMs(RETENTION_MS)) {
         return;

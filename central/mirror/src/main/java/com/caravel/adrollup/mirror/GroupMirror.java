@@ -212,8 +212,9 @@ final class GroupMirror implements CacheShare.User {
     lastPollMs = context.getNowMs();
     poller.startRound();
     health.recordReaderDelay(readerDelays.computeMedianMs(context.getNowMs()));
-    CacheShare capacity = context.workers().runMaintenance(share, backlogLane.hasReaders());
-    freshLane.runMaintenance(capacity.freshBytes());
+    WorkerSelector.Capacity capacity =
+        context.workers().runMaintenance(share, backlogLane.hasReaders());
+    freshLane.runMaintenance(capacity.freshBytes(), capacity.retainedBytes());
     backlogLane.runMaintenance(capacity.backlogBytes());
     if (hasReaders() || context.getNowMs() < releaseRequestExpiryMs) {
       releaser.runMaintenance();

@@ -31,7 +31,6 @@ final class MirrorWorker {
   private static final class Session implements CacheShare.User {
     final List<Entry> entries = new ArrayList<>();
     CacheShare share = CacheShare.NONE;
-    boolean hasBacklog;
     long expiryMs;
 
     @Override
@@ -41,13 +40,13 @@ final class MirrorWorker {
 
     @Override
     public boolean usesBacklogCache() {
-      return hasBacklog;
+      return true;
     }
 
     /** The mirror stays within its share, but may not know yet that the share has shrunk. */
     boolean isFull() {
       return entries.stream().mapToLong(entry -> entry.chunk().sizeBytes()).sum()
-          > share.getUsableBytes(hasBacklog);
+          > share.getTotalBytes();
     }
   }
 
@@ -98,7 +97,6 @@ final class MirrorWorker {
       session = openSession(request);
     }
     session.expiryMs = getNowMs() + getSessionTimeoutMs();
-    session.hasBacklog = request.hasBacklog();
     session.share = shareAllocator.apply(session);
     session.entries.removeIf(
         entry ->

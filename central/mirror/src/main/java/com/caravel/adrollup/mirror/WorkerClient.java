@@ -92,7 +92,7 @@ final class WorkerClient {
   }
 
   /** Renews the session, unless a poll is outstanding. The worker frees chunks outside cached. */
-  void pollStatus(String group, Coverage cached, boolean hasBacklog) {
+  void pollStatus(String group, Coverage cached) {
     if (polling) {
       return;
     }
@@ -105,7 +105,7 @@ final class WorkerClient {
                 nodeName,
                 Lane.CONTROL,
                 WorkerProtocol.POLL,
-                Message.of(new PollRequest(group, sessionId, loadCount, retained, hasBacklog)),
+                Message.of(new PollRequest(group, sessionId, loadCount, retained)),
                 MirrorSettings.scaleTimeoutMs(environment.topology(), POLL_TIMEOUT_MS))
             .whenComplete(
                 (response, failure) -> {

@@ -37,10 +37,8 @@ public final class WorkerProtocol {
    * Describes a mirror's session.
    *
    * @param retained the batches that the mirror needs of the loads up to number loadCount
-   * @param hasBacklog whether the session needs a share of the backlog lane's cache
    */
-  record PollRequest(
-      String group, long sessionId, long loadCount, Coverage retained, boolean hasBacklog) {}
+  record PollRequest(String group, long sessionId, long loadCount, Coverage retained) {}
 
   /**
    * What a worker offers to one session.

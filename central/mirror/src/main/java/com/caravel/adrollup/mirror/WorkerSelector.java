@@ -26,8 +26,19 @@ final class WorkerSelector {
   private static final int MAX_WORKER_COUNT = 256;
   private static final int MIN_SPARE_COUNT = 4;
 
-  /** Spare workers are polled for this long after the mirror was near its own budget. */
+  /**
+   * Spare workers are polled for this long after the mirror was near its budget, or filled a
+   * window.
+   */
   private static final long STANDBY_MS = 10_000;
+
+  /**
+   * The sizes of the mirror's caches. The spare workers count toward what is in flight, because a
+   * window that the active ones allow may never reach the rate that makes another active.
+   *
+   * @param retainedBytes the part of freshBytes that chunks may take once they have been read
+   */
+  record Capacity(long freshBytes, long retainedBytes, long backlogBytes) {}
 
   private final NodeEnvironment environment;
   private final ChunkLoader loader;
@@ -40,8 +51,7 @@ final class WorkerSelector {
   private Map<String, WorkerClient> workersByName = Map.of();
 
   private long topologyVersion;
-  private CacheShare ownShare = CacheShare.NONE;
-  private boolean hasBacklog;
+  private long ownLimitBytes;
   private long standbyEndMs = Long.MIN_VALUE;
   private int activeCount;
   private @Nullable WorkerClient current;
@@ -71,13 +81,18 @@ final class WorkerSelector {
     return workersByName.get(nodeName);
   }
 
+  /** Keeps further workers ready for a while, which also enlarges the windows. */
+  void requestSpares() {
+    standbyEndMs = getNowMs() + STANDBY_MS;
+  }
+
   /** Returns the worker that should load byteCount bytes, or null for the mirror's own node. */
   @Nullable WorkerClient selectWorker(long byteCount) {
     long ownDebtMs = loader.getDebtMs();
     if (ownDebtMs >= MIN_TURN_MS / 2) {
-      standbyEndMs = getNowMs() + STANDBY_MS;
+      requestSpares();
     }
-    if (ownDebtMs < MIN_TURN_MS && index.getLocalBytes() <= ownShare.getUsableBytes(hasBacklog)) {
+    if (ownDebtMs < MIN_TURN_MS && index.getLocalBytes() <= ownLimitBytes) {
       return null;
     }
     if (current == null || remainingTurnBytes <= 0 || !hasRoom(current)) {
@@ -88,15 +103,9 @@ final class WorkerSelector {
     return current;
   }
 
-  /**
-   * Polls the workers, once per poll interval.
-   *
-   * @return the capacity of the lanes, which grows with the active workers. It is half of all
-   *     shares, because the chunks are not spread evenly.
-   */
-  CacheShare runMaintenance(CacheShare newOwnShare, boolean newHasBacklog) {
-    ownShare = newOwnShare;
-    hasBacklog = newHasBacklog;
+  /** Polls the workers, once per poll interval. */
+  Capacity runMaintenance(CacheShare ownShare, boolean hasBacklog) {
+    ownLimitBytes = hasBacklog ? ownShare.getTotalBytes() : ownShare.freshBytes();
     boolean needsSpares =
         getNowMs() < standbyEndMs && MirrorSettings.allowsWorkers(environment.topology());
     if (needsSpares || !workersByName.isEmpty()) {
@@ -104,24 +113,28 @@ final class WorkerSelector {
     }
     int spareCount = needsSpares ? Math.max(MIN_SPARE_COUNT, activeCount) : 0;
     activeCount = 0;
-    CacheShare total = ownShare;
+    CacheShare active = ownShare;
+    CacheShare spare = CacheShare.NONE;
     for (WorkerClient worker : workersByName.values()) {
       Coverage cached = index.getRemoteCoverage(worker.getNodeName());
       if (spareCount <= 0 && cached.isEmpty() && !worker.isActive()) {
         worker.stopPolling();
         continue;
       }
-      worker.pollStatus(groupName, cached, hasBacklog);
+      worker.pollStatus(groupName, cached);
       if (worker.isActive() && worker.isUsable()) {
         activeCount++;
-        total = total.plus(worker.getShare());
+        active = active.plus(worker.getShare());
       } else if (!worker.isUnfit()) {
         spareCount--;
+        spare = spare.plus(worker.getShare());
       }
     }
-    return new CacheShare(
-        Math.max(ownShare.freshBytes(), total.freshBytes() / 2),
-        Math.max(ownShare.backlogBytes(), total.backlogBytes() / 2));
+    // The chunks are not spread evenly, so they fill half of the shares.
+    return new Capacity(
+        Math.max(ownShare.freshBytes(), active.plus(spare).freshBytes() / 2),
+        Math.max(ownShare.freshBytes(), active.freshBytes() / 2),
+        Math.max(ownShare.backlogBytes(), active.backlogBytes() / 2 + spare.backlogBytes() / 4));
   }
 
   /** Returns the first worker that has nearly paid for its last turn, or else the least loaded. */
@@ -136,7 +149,7 @@ final class WorkerSelector {
     // Splitting enlarges the outstanding batches.
     return worker.isUsable()
         && index.getRemoteBytes(worker.getNodeName()) + 2 * worker.getOutstandingBytes()
-            < worker.getShare().getUsableBytes(hasBacklog);
+            < worker.getShare().getTotalBytes();
   }
 
   private long computeTurnBytes(WorkerClient worker) {

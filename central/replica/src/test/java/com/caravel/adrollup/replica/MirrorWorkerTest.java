@@ -82,6 +82,17 @@ class MirrorWorkerTest {
     assertThat(replay.getLinkAmplification()).isLessThan(killedRole.equals("none") ? 1.01 : 1.25);
   }
 
+  @Test
+  void addsWorkersIfOnlyItsWindowIsTooSmall() {
+    var limited =
+        new ReplicationFixture(
+            3, 4, Settings.DEFAULTS.with(MirrorSettings.CACHE_SIZE.key(), "256KiB"));
+    limited.writeFor(10_000);
+
+    // The window of one node's cache allows 120 KB/s.
+    assertThat(limited.writeFor(10_000)).isLessThan(2_000);
+  }
+
   private List<String> listWorkers() {
     return fixture.centralNodes.stream()
         .filter(name -> fixture.getWorkerBytes(name) > 0)
