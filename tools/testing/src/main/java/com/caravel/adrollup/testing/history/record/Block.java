@@ -2,6 +2,7 @@ package com.caravel.adrollup.testing.history.record;
 
 import com.caravel.adrollup.model.batch.EventBatchBuilder;
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventBuilder;
 import com.caravel.adrollup.model.event.EventType;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +29,6 @@ public record Block(
   public static final long LARGE_ADVERTISER = Long.MAX_VALUE - 24;
 
   private static final List<String> TYPES = List.of("impression", "click", "conversion");
-  private static final List<EventType> EVENT_TYPES =
-      List.of(EventType.IMPRESSION, EventType.CLICK, EventType.CONVERSION);
 
   public Block(int id, long seed, int sliceSize, long timeMs, long timeStepMs) {
     this(id, seed, sliceSize, timeMs, timeStepMs, DeclaredFields.NONE);
@@ -128,17 +127,17 @@ public record Block(
     }
   }
 
-  /** Adds the same events as {@link #appendSlice} to a columnar batch, without declared fields. */
+  /** Adds the same events as {@link #appendSlice} to a columnar batch. */
   public void addSlice(int slice, Variant variant, EventBatchBuilder batch) {
     long advertiser = getAdvertiser();
     for (int index = slice * sliceSize; index < (slice + 1) * sliceSize; index++) {
       long hash = hashEvent(index);
       int publisher = getPublisher(index);
-      batch.addEvent(
+      EventBuilder event =
           Event.builder(
                   getEventId(index),
                   getSliceTimeMs(slice),
-                  EVENT_TYPES.get(getTypeIndex(index)),
+                  EventType.fromCode(getTypeIndex(index)),
                   advertiser)
               .setCampaign(getCampaign())
               .setCreative(id)
@@ -152,8 +151,9 @@ public record Block(
               .setCostMicros(getCost(index, variant))
               .setRevenueMicros(variant.getRevenue())
               .setRevision(variant.getRevision())
-              .setVoid(variant == Variant.VOID)
-              .build());
+              .setVoid(variant == Variant.VOID);
+      declaredFields.setFields(hash, variant, event);
+      batch.addEvent(event.build());
     }
   }
 

@@ -1,6 +1,11 @@
 package com.caravel.adrollup.testing.history.record;
 
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.batch.NamedBatch;
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.EventBuilder;
+import com.caravel.adrollup.model.event.Measure;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,6 +111,39 @@ public enum DeclaredFields {
       if (value != 0) {
         output.append(",\"amount_").append(index).append("\":").append(value);
       }
+    }
+  }
+
+  /** Returns the names of a columnar batch, in the order of their numbers. */
+  public List<NamedBatch.Field> listBatchFields() {
+    List<NamedBatch.Field> fields = new ArrayList<>();
+    for (int index = 0; index < dimensionCount; index++) {
+      NamedBatch.Kind kind = isInteger(index) ? NamedBatch.Kind.INTEGER : NamedBatch.Kind.STRING;
+      fields.add(new NamedBatch.Field(kind, getDimensionName(index)));
+    }
+    for (int index = 0; index < typeCount; index++) {
+      fields.add(new NamedBatch.Field(NamedBatch.Kind.TYPE, getTypeName(index)));
+    }
+    for (int index = 0; index < amountCount; index++) {
+      fields.add(new NamedBatch.Field(NamedBatch.Kind.AMOUNT, "amount_" + index));
+    }
+    return fields;
+  }
+
+  /** Sets the same fields as {@link #appendFields}, by the numbers of {@link #listBatchFields}. */
+  void setFields(long hash, Variant variant, EventBuilder event) {
+    for (int index = 0; index < dimensionCount; index++) {
+      long value = getValue(index, hash, variant);
+      if (value != 0) {
+        DimensionGroup group = DimensionGroup.ofIndex(DimensionGroup.COUNT + index);
+        event.setDeclaredValue(
+            Dimension.ofDeclared(getDimensionName(index), group, isInteger(index)),
+            isInteger(index) ? (Object) value : formatValue(index, value));
+      }
+    }
+    for (int index = 0; index < amountCount; index++) {
+      event.setDeclaredAmount(
+          Measure.ofAmount(Measure.BUILT_IN_AMOUNT_COUNT + index), getMetric(index, hash, variant));
     }
   }
 

@@ -3,8 +3,8 @@ package com.caravel.adrollup.testing.history.run;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.client.CertificateFiles;
 import com.caravel.adrollup.model.batch.BatchCodec;
-import com.caravel.adrollup.model.batch.BatchCompression;
 import com.caravel.adrollup.model.batch.EventBatchBuilder;
+import com.caravel.adrollup.model.batch.NamedBatch;
 import com.caravel.adrollup.testing.history.record.DeclaredFields;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ final class RecordingClient implements AutoCloseable {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(70);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_COLUMNAR_ROWS = 10_000;
+  private static final int MAX_WIDE_COLUMNAR_ROWS = 3000;
 
   private static final Pattern UNLABELED_METRIC =
       Pattern.compile("^(adrollup_\\w+) ([0-9].*)$", Pattern.MULTILINE);
@@ -73,14 +75,16 @@ final class RecordingClient implements AutoCloseable {
         parts.stream()
             .anyMatch(
                 part -> part.variant().getRevision() > 0 || part.block().timeMs() < minLiveTimeMs);
+    DeclaredFields fields =
+        Collections.max(parts.stream().map(part -> part.block().declaredFields()).toList());
     boolean columnar =
         prefersColumnar
-            && parts.stream().allMatch(part -> part.block().declaredFields() == DeclaredFields.NONE)
-            && parts.stream().mapToInt(Part::getEventCount).sum() <= MAX_COLUMNAR_ROWS;
+            && parts.stream().mapToInt(Part::getEventCount).sum()
+                <= (fields == DeclaredFields.WIDE ? MAX_WIDE_COLUMNAR_ROWS : MAX_COLUMNAR_ROWS);
     HttpRequest.Builder request =
         createRequest(node, "/v1/events", needsBackfillScope ? tokens.backfill() : tokens.ingest())
             .header("Content-Type", columnar ? BatchCodec.MEDIA_TYPE : "application/x-ndjson")
-            .POST(columnar ? encodeBatch(parts) : encodeEvents(parts));
+            .POST(columnar ? encodeBatch(parts, fields) : encodeEvents(parts));
     long writeId = nextWriteId.getAndIncrement();
     String site = Objects.requireNonNull(node.site());
     history.appendEntry(
@@ -186,14 +190,14 @@ final class RecordingClient implements AutoCloseable {
         .POST(HttpRequest.BodyPublishers.ofString(body));
   }
 
-  private static HttpRequest.BodyPublisher encodeBatch(List<Part> parts) {
+  private static HttpRequest.BodyPublisher encodeBatch(List<Part> parts, DeclaredFields fields) {
     EventBatchBuilder batch = new EventBatchBuilder();
     for (Part part : parts) {
       for (int slice : part.getSlices()) {
         part.block().addSlice(slice, part.variant(), batch);
       }
     }
-    ByteBuffer encoded = BatchCodec.encode(batch, BatchCompression.NONE);
+    ByteBuffer encoded = NamedBatch.encode(batch, fields.listBatchFields());
     byte[] bytes = new byte[encoded.remaining()];
     encoded.get(bytes);
     return HttpRequest.BodyPublishers.ofByteArray(bytes);
