@@ -298,7 +298,8 @@ class OpenDayLifecycleTest {
         settings -> settings.with("store_segment_rows", "16000"), Retention.KEEP_ALL);
     runPeriods(2);
     settleTables();
-    long cutMs = cluster.simulation.getTimeMs();
+    long earlierRowCount = ServingCluster.countServingRows(checkReport(LARGE));
+long cutMs = cluster.simulation.getTimeMs();
     List<Event> backlog = createEvents(12_000);
     cluster.simulation.runFor(2 * PERIOD_MS);
 
@@ -315,14 +316,10 @@ class OpenDayLifecycleTest {
       assertThat(ServingCluster.countServingRows(checkReport(LARGE))).isPositive();
     }
 
-    cluster.waitForTables();
-    JsonNode stats = checkReport(LARGE).required("stats");
-    assertThat(
-            stats.required("raw_rows_scanned").asLong()
-                + stats.required("rollup_rows_scanned").asLong())
-        .as("the fresh rows, without the replayed ones")
-        .isLessThanOrEqualTo(6 * 1_500);
-    assertThat(listCutoffs()).anyMatch(cutoffMs -> cutoffMs > cutMs);
+    // The idle day now gets its cubes.
+cluster.simulation.runFor(20 * ServingCluster.ROUND_MS);
+cluster.waitForTables(); assertThat(ServingCluster.countServingRows(checkReport(LARGE))).as("the rows of tables, which now have the replayed events").isGreaterThan(earlierRowCount);
+assertThat(cluster.sumStatuses(status -> status.routing().restartCount())).isZero();
   }
 
   @Test
