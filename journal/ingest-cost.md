@@ -5,7 +5,7 @@
 
 ## Where the time goes
 
-[Performance](../docs/performance.md#ingest) has the comparison with 0.1.0. Sites cost as much as they did in a backfill, and 1.0 to 1.3 times as much live.
+[Performance](earlier-performance.md#ingest) has the comparison with 0.1.0. Sites cost as much as they did in a backfill, and 1.0 to 1.3 times as much live.
 Central nodes cost 1.3 to 1.4 times as much in a
 backfill, and 1.6 to 2.2 times in the live phase, with its few reports. This is a profile of the three central nodes from their start, over 38M events, most of them at
 700,000 a second, on 16 cores of a shared machine:

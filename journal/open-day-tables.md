@@ -45,7 +45,7 @@ day by campaign from the cutoff that was at least 70 s old. Each setting ran twi
 - The division costs compaction nothing measurable, but a report **without** tables gets 2.7 times the scans of the present day. It now keeps six cutoffs, which was not measured again.
 - It saves only a quarter of the raw rows. Most of those are fresh flushes that have no cube yet, with or without tables. That was a wrong guess: the first cube matters more than the cutoff.
 - Its real gain is the tail. Multiplied by 25, the first report after a merge would hash for up to a second, while the others wait. Merges now do that before their commit.
-- Dividing flushes was not needed. The one flush that spans a cutoff is divided by a bitmap of its rows.
+- Dividing flushes seemed unnecessary, since only one spans each cutoff. A [replay](#replays) disproved that.
 
 ## Gain and cost
 
@@ -68,7 +68,21 @@ On 66 machines, the ranges took about 7 µs and 70 bytes per event.
 
 **An event is built into tables four times:** for its period, for 30 minutes, for 6 hours and for the sealed day. Each build reads the shards again. At about 4 µs each, that is five times the
 3 µs that tables were meant to take, or by calculation 7 cores at production's mean rate. With one level less, a report of three open days would open about 75 tables instead of about 30.
-Joining ranges from their parts' tables would save both reads of the shards, since fingerprints add up. It is not built.
+Ranges and sealed days are now [joined from their parts](serving-builds.md#halving-the-builds), and a build takes half the time.
+
+## Replays
+
+After a replay on 66 machines, dashboards had a p99 of 1.2 s with these tables and 0.27 s without, and read no open day's tables. After one of 3 billion events, no new table was even planned in two minutes. There were four causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Each flush of a replay mixed old times of saving with fresh ones, so it spanned every cutoff since the cut. Replicas refused those cutoffs. | `everyReportReadsTablesDuringAndAfterAReplay` reproduces it. | A flush writes separate segments on either side of each kept cutoff. |
+| The idle day was then merged across its last cutoff. | 33 to 41 cores of background threads. This was inferred, and not reproduced. | Idle days stay divided for 10 minutes. |
+| Each replica hashed the whole backlog for its digests, on one thread. | 17 to 34 cores of exports without a build, nearly all in hashing | Flushes sum the digests. |
+| The backlog's builds took up to all cores at normal priority, and a report could wait for the division of 32M rows at each cutoff that it tried. | 30 cores of builds and exports | Low priority for the backlog. Reports wait for at most 4M rows, and request larger divisions. |
+
+**Cutoffs that do not wait for the replaying site** were rejected by reasoning. Rows do not record their site, so a range would no longer be a function of the rows. They would also help little: 3 of that run's 4.3 billion
+uncovered events were the replayed ones, whose ranges are incomplete until the replay ends. During a replay, reports therefore depend on the shards' cubes, and on the cores that folds leave.
 
 ## Reseals
 
@@ -98,7 +112,8 @@ then sealed 32 days of 450,000 events within 80 s of the load's end. There is no
 ## Open
 
 - A report still calls every shard for the newest minutes.
-- One dead holder stalls its slots' cutoffs until another node takes over, after 30 rounds.
 - A holder is chosen by its days, not by its cutoffs.
 - The digests take 24 bytes per advertiser and kept cutoff, outside the memory budget. By calculation that is about 200 MB with 100,000 advertisers.
+- The digests that flushes keep have a quarter of a percent of the heap. After a cut of hours, or a restart, a replica reads the uncovered rows on one thread.
+- A mass correction of an open day stays a delta until the day is sealed, so its reports with many groups use the shards.
 - Recounts are a background sample, and are not part of a reconciliation run or its report.

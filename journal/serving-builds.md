@@ -18,7 +18,7 @@ Only the chosen options were built.
 | A summary's input | The shards' rows, summed in each chunk | The partitions' rollups. In production a partition has 2M events in a quarter hour, which sum to about 1M keys, no fewer than a shard's chunks give. It would also chain two builds. |
 | A summary's size | One part by campaign for every 16 partitions | One for every 4: each part repeats all groups that have no campaign. |
 | Temporary space | Rows stay bit-packed until a part of the tiles' grid is small enough to be dense. Threads share the parts, and their leaves are appended in any order. | Parallel passes over dense rows: still 200 bytes per row |
-| Priority | Pools of normal priority, with half of the cores | Idle cores, which an overload takes away |
+| Priority | Normal for the newest ranges and for one further thread, and low for the others | All normal, at first: a backlog then took the cores of reports. All low: an overload would starve its own cure. |
 | Unions | One for the publishers of all buckets, with packed translations, renumbered lazily and prepared when a table arrives | One per bucket: by calculation 1.2 GB on a node whose cache has 0.3 |
 | Values that rarely repeat | The table is built again without that dimension | Keeping it: page URLs took 53 bytes per event, and their reports were refused anyway |
 | Declared fields | The types and amounts that the rows have, so that no schema can be out of date | Declared dimensions in the base: independent ones leave a key for each event |
@@ -67,6 +67,48 @@ The largest advertiser, 10 days of 500,000 events. These are the same queries on
 
 A partition has about 1,500 publishers, too few for the former thresholds. With a partition's shape, its dashboards by publisher or placement read 0.96M rows instead of 1.40M, and took 12.1 ms instead of 14.4.
 Top placements by day read a thirteenth as many. Those with a campaign filter lost a rollup, and read up to 1.9 times as many: nearly the whole base, because a partition has few tiles.
+
+## Halving the builds
+
+An event was built four times at 4 to 7 µs, against 12 µs for its whole life. The profile had no single hot spot: each rollup took all of its parent's rows through two levels of cuts and a sort, although
+it has a third to a hundredth of their entries. The loops over a row's five words also took longer to start than to run.
+
+One thread built the same input with the old and new code side by side, three times each, on a busy machine. Cells are the median CPU ns per event, for staging, building and verifying together. The files had the same sizes.
+
+| Input | Before | After | Joined from eight parts, with their fingerprints (one run) |
+|---|---|---|---|
+| A partition's two minutes, 0.55M events | 1,730 | 1,050 | 1,120 |
+| A bucket's two minutes, 0.64M events | 2,160 | 1,360 | 1,570 |
+| A summary's two minutes, 3.2M events | 1,400 | 685 | 705 |
+| A slice's day, 8M events | 2,790 | 1,670 | 1,350, with half the budget for rollups |
+
+| Change | Its own gain, in single runs |
+|---|---|
+| Sum each rollup in a hash table first; cut by a table of codes; work on columns. These were made together. | Building 1,685 to 900 ns for the partition, and 3,210 to 1,540 for the day |
+| A radix sort of a tile's keys | About 900 to 720 ns for the partition; nothing for the day |
+| Exports prefetch their values from the dictionary | The buckets of a shard's 6M events: 374 to 281 ns |
+| That, and fingerprints that do not divide the rows | All fingerprints: 547 to 336 ns |
+| Flushes sum the digests of open days; a seal's verification returns its digests | Each saves a pass of about 100 ns on three replicas. The flush's added cost was not measured. |
+| Joins read their parts instead of the shards | Two reads of the shards, 780 ns, become 100 to 360 ns, of which staging took 70 to 190 anyway |
+
+By these figures, weighted as the workload is, a first range costs about 2.3 µs, each join 1.6, and a sealed day about 2: **7.5 µs in an event's life, where it was about 15.** That still leaves too little of the 12 µs.
+What remains is diffuse. A base costs about 300 ns, the other rollups as much again or twice that, and the dictionaries, staging and verification 100 to 200 each.
+
+Two further savings were rejected by reasoning. One level of ranges less would save 1.6 µs, or under one core at production's mean rate, and would more than double the tables that a report of open days reads.
+Smaller cubes on the shards would save part of sealing, but they answer the reports of omitted dimensions, which must not get slower.
+
+## One shard
+
+`bin/benchmark serving-tables --shards` compared tables with the stores' cubes of the same events. Cells are mean CPU ms, from single runs with equal answers.
+
+| Data | Shards | Dashboards: tables; shards | Ad hoc |
+|---|---|---|---|
+| 1M events a day, smaller advertisers | 1 | 2.0; 1.9 | 6.1; 5.9 |
+| The largest advertiser | 1 | 8.0; 8.7 | 35; 33 |
+| The same two | 3 | 1.9; 4.8 and 7.6; 26 | 6.9; 14 and 31; 74 |
+| A slice with production's events for each key | 1 | 2.7; 5.7 | 25; 40 |
+
+With one shard, tables gain only where keys repeat often. Its threshold is therefore 100M events a day instead of 1M. That lies between the two measured densities; the crossing itself was not measured.
 
 ## What went wrong
 

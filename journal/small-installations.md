@@ -88,6 +88,17 @@ A cache of each memtable view's row selections had 14% hits with one shard, and 
 No part dominates. Sorting heap copies of the texts, which this profile includes, took a text from 821 to 511 ns, in calls chosen at random within one run.
 That is 4 of the 41 CPU seconds lost to 0.1.0, and does not show in the backfill's events per CPU second: 64,000 and 57,000, against 76,000 for 0.1.0 beside the first.
 
+## Sealing inside a timed window
+
+`bin/benchmark run` with 6M events of history showed live ingest falling from 29,900 to 19,300 events per CPU second, with or without tables of open days. The central nodes took 148 CPU seconds more.
+No table was built, since those days are too small. But a backfill had begun to be sealed two flush intervals after its end, which is when the benchmark's wait for compaction ended.
+
+On four busy cores, the same nodes took 117 CPU seconds until that point, and 207 until the 33 days were sealed. Half of the difference was on background threads, and a quarter in the compiler.
+In a profile of those threads, writing the days took 22%, verifying them 23%, and the union of their dictionaries 13%. The earlier commit was not run again, so the other 58 seconds are not attributed.
+
+The benchmarks now count sealing for the history. Updates of the union take at most a sixth of the time instead of half, and training a symbol table, 6% of that profile, skips the candidates that cannot win.
+Neither gain was measured by itself. The rest is about two CPU seconds for each small day, once.
+
 ## A later comparison
 
 The same benchmark ran again with sealed days and [cheaper scans](ad-hoc-tail.md), alternating with 0.1.0. The table has the medians and ranges of three runs. The host was busy:

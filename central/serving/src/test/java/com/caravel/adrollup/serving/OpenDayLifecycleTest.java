@@ -299,7 +299,7 @@ class OpenDayLifecycleTest {
     runPeriods(2);
     settleTables();
     long earlierRowCount = ServingCluster.countServingRows(checkReport(LARGE));
-long cutMs = cluster.simulation.getTimeMs();
+    long cutMs = cluster.simulation.getTimeMs();
     List<Event> backlog = createEvents(12_000);
     cluster.simulation.runFor(2 * PERIOD_MS);
 
@@ -317,9 +317,12 @@ long cutMs = cluster.simulation.getTimeMs();
     }
 
     // The idle day now gets its cubes.
-cluster.simulation.runFor(20 * ServingCluster.ROUND_MS);
-cluster.waitForTables(); assertThat(ServingCluster.countServingRows(checkReport(LARGE))).as("the rows of tables, which now have the replayed events").isGreaterThan(earlierRowCount);
-assertThat(cluster.sumStatuses(status -> status.routing().restartCount())).isZero();
+    cluster.simulation.runFor(20 * ServingCluster.ROUND_MS);
+    cluster.waitForTables();
+    assertThat(ServingCluster.countServingRows(checkReport(LARGE)))
+        .as("the rows of tables, which now have the replayed events")
+        .isGreaterThan(earlierRowCount);
+    assertThat(cluster.sumStatuses(status -> status.routing().restartCount())).isZero();
   }
 
   @Test

@@ -276,11 +276,7 @@ public final class TableMaintainer {
 
   private void handleAnnouncement(Copy copy) {
     TableKey key = copy.id().key();
-    if (copy.isComplete()
-        && !copy.verified()
-        && !assignmentsByKey.containsKey(key)
-        && !key.saved().isSealed()
-        && substitutedKeys.add(key)) {
+    if (needsSubstitute(copy) && substitutedKeys.add(key)) {
       catalogChangeCount = -1;
       var _ = listPendingAssignments();
     }
@@ -289,6 +285,16 @@ public final class TableMaintainer {
       assignment.peerCopies = List.of(copy);
       startJobs();
     }
+  }
+
+  /** Returns whether a builder asks this node, which is no holder, to verify its table. */
+  private boolean needsSubstitute(Copy copy) {
+    TableKey key = copy.id().key();
+    return copy.isComplete()
+        && !copy.verified()
+        && !key.saved().isSealed()
+        && catalog.findLayout(key) != null
+        && !catalog.getPlacement().listHolders(key.slot()).contains(environment.nodeName());
   }
 
   /** A job that does not fit holds back the later ones of its lane, which would starve it. */

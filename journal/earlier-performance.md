@@ -1,0 +1,166 @@
+# Performance of releases 0.1.0 to 0.3.0
+
+These measurements were in the [manual](../docs/performance.md), which has their method. They are from 32-core AMD EPYC virtual machines, and of release 0.1.0 unless a section names another.
+On 20M events release 0.2.0 was [slower than 0.1.0](small-installations.md#a-later-comparison): the median report took 19 ms against 14, and a backfill 28% more CPU time.
+
+## Cost of the fixes in 0.3.0
+
+Release 0.2.0 and commit 317d3807 ran alternately, three times each, with new seeds: `run --events 20000000 --event-rate 1000000 --seconds 20 --warmup-seconds 6
+--query-rate 50 --checked-queries 30`, with `store_flush_interval=3s`. No answer was wrong or refused. The first pair ran on a busier host.
+
+| Median and range | 0.2.0 | 317d3807 |
+|---|---|---|
+| Backfill: seconds until visible | 13.3 (12.2 to 15.2) | 20.3 (19.4 to 22.1) |
+| Thousand events per CPU second: backfill | 55 (48 to 57) | 47 (46 to 49) |
+| Live, with reports | 57 (50 to 66) | 53 (52 to 58) |
+| Mix p50, ms | 17 (15 to 20) | 18 (18 to 19) |
+| Mix p99, ms | 78 (52 to 121) | 73 (63 to 131) |
+| Acknowledgement p99, ms | 56 (47 to 158) | 51 (47 to 73) |
+
+## Ingest
+
+These figures are of release 0.2.0. Ranges are of three runs, which alternated with the version that they are compared with.
+
+One site group on 16 cores, over TLS (`bin/benchmark small-requests`; [details](small-requests.md)):
+
+| Target | Result |
+|---|---|
+| 450,000 single-event requests/s over HTTP/2 | **Missed:** 425,000 in one run, on 12 cores. A request costs 24 to 28 µs. |
+| 1.5M events/s at ten a request | **Met in one run of three:** 1.00M to 1.51M |
+| 50 µs per single-event request over HTTP/1.1, on 3,000 connections | **Missed:** 59 to 61 µs, at about 200,000 requests/s |
+| 5,000 such requests/s on two cores | 1.7 to 1.9 cores, with a p99 of 7 to 8 ms |
+| 70 log bytes per event at those peaks | 55 to 65 |
+| Acknowledgement p99 at most doubled by a paused or stopped peer | 1.0 to 1.97 times |
+| Acknowledgement p99 half of [Kafka's](kafka-comparison.md) (`bin/compare-kafka`, without TLS) | **Missed:** 0.68 to 0.77 times at 30,000 events/s, and 1.4 to 1.7 at 450,000 |
+
+Thousand events per CPU second over all 21 nodes, from a cold start until compaction is idle. The backfill has 20M events, and the live
+phase 28M more (`run --event-rate 1500000 --seconds 12 --warmup-seconds 4 --query-rate 2 --checked-queries 0`, with `store_flush_interval=3s`).
+JIT compilation is about a third of runs this short.
+
+| | Backfill | Live |
+|---|---|---|
+| Release 0.1.0, NDJSON | 56 to 68 | 94 to 132 |
+| NDJSON; the target is no less than 0.1.0 | **Missed:** 49 to 59 | **Missed:** 65 to 82 |
+| Columnar (`--columnar`, one run); the target is twice ClickHouse | **Missed:** 59 | **Missed:** 77 |
+| One unreplicated ClickHouse, NDJSON (`compare`, one run) | 95 | 129 |
+
+Most of the difference from 0.1.0 is on the central nodes, which now [build cubes](ingest-cost.md). In these runs acknowledgement p99 was
+47 to 82 ms (0.1.0: 40 to 76), and saved to visible p99 0.4 to 1.5 s (0.3 to 0.5).
+
+## Targets on smaller data
+
+Unless stated, these are of commit 699e6c6, with 128 GB of memory, default settings and new seeds.
+
+| Target | 200M events, one run |
+|---|---|
+| Mix p99 at peak ingest at most 0.5 of ClickHouse's | 0.16, at both 10 and 100 queries/s |
+| Dashboard p99 at peak ingest at most 0.2 of ClickHouse's | **Missed:** 0.36 at 10 queries/s, and 1.5 at 100 |
+| Under 1% refused or over 3 s | 0% at 10 queries/s, and 0.7% at 100 |
+| 5 times ClickHouse's queries/s | 6.7 times |
+| Scans twice the faster peer's on every shape | 2.4 to 27 times |
+| Scans 4 times in geometric mean | 7.0 times |
+| Ingest per CPU second twice ClickHouse's | **Missed:** 0.98 times live, and 1.8 times in a backfill |
+| Raw bytes at most 80% of the smaller peer's | 79.6% |
+
+| Target | Result |
+|---|---|
+| 1.5M events/s through 21 nodes with reports | Held for 190 s (commit 0dc8fd4) |
+| Saved to visible within 2 s at p99 | 309 to 336 ms |
+| 3.2M events/s folded in a replay | [3.7M to 4.1M with compiled code](storage-layout.md#replay); **missed** from a cold start, at 3.1M |
+| Flat heap as data grows tenfold | 5.4 GB in use at 50M events and 6.7 GB at 500M, garbage included (commit 0dc8fd4). The live heap was not measured here. |
+| Deduplication of a production shard within 32 GB | 2.0 bytes per event, so 15 GB |
+
+## Against ClickHouse and DuckDB
+
+200M events over 35 days, seed 602994629. The live phases add 87M, after which adrollup's six copies nearly fill the 80 GB disk.
+adrollup's answers equalled all 2,609 of ClickHouse's and all 2,306 of DuckDB's that were compared. The host stole under 0.1
+cores on average from each system. Latencies are in milliseconds.
+
+| | adrollup | ClickHouse 26.7 | DuckDB 2.0 |
+|---|---|---|---|
+| **1.5M events/s and 10 queries/s,** 30 s: events/s accepted | 1,500,000 | 1,500,000 | 1,500,000 |
+| Mix p50 / p99 | 15 / 65 | 37 / 405 | 28 / 248 |
+| p99 of dashboards / large advertiser / others | 54 / 65 / 72 | 152 / 957 / 245 | 208 / 505 / 153 |
+| Refused or over 3 s | 0% | 0% | 0% |
+| **1.5M events/s and 100 queries/s,** 10 s: events/s accepted | 1,552,000 | 750,000 | 25,000 |
+| Mix p50 / p99 | 465 / 2,816 | 276 / 17,814 | refused |
+| p99 of dashboards / large advertiser / others | 2,377 / 4,834 / 2,370 | 1,606 / refused / 2,578 | refused |
+| Refused or over 3 s | 0.7% | 3.3% | 91% |
+| **No ingest:** first-time p50 / p99 | 12 / 99 | 32 / 700 | 19 / 532 |
+| Its p99 of the large advertiser / others | 216 / 85 | 1,263 / 174 | 631 / 268 |
+| Repeated p50 / p99 | 10 / 87 | 29 / 681 | 19 / 528 |
+| Its p99 of the large advertiser / others | 143 / 52 | 1,086 / 233 | 703 / 209 |
+| Dashboard queries/s within a 300 ms p99 | 1,131 | 168 | 100 |
+| **4 GiB page cache:** first-time p50 / p99 | 15 / 240 | 38 / 456 | 22 / 326 |
+| Its p99 of the large advertiser / others | 304 / 173 | 1,265 / 258 | 787 / 220 |
+| MB read per query | 10 | 11 | 0; it has its own cache |
+| **Raw scans** of 60M rows, million rows per CPU second: by country and device | 133 | 23 | 51 |
+| By publisher | 107 | 8.0 | 12 |
+| Selective filter | 191 | 25 | 81 |
+| Unselective filter | 125 | 17 | 38 |
+| All eleven dimensions | 30 | 0.7 | 1.1 |
+| By creative and placement | 66 | 2.0 | 3.0 |
+| **Events per CPU second:** live / backfill | 141,000 / 141,000 | 144,000 / 77,000 | 213,000 / 128,000 |
+| **Bytes per event:** raw with dictionaries | 27.4 | 34.4 | 39.0 |
+| Rollups / deduplication filters | 4.4 / 2.0 | 15.4 / none | none |
+
+- At 10 queries/s, which all three sustain, there are 300 queries, so a p99 is among the four slowest.
+- In adrollup's phase at 100 queries/s, the load driver's own collector paused for 3.8 of 14 s, which the latencies include.
+  In a second run of adrollup alone, with the same seed on another machine, it paused for 0.3 s. Mix p50 / p99 were then
+  22 / 257 and dashboard p99 176, with none over 3 s. At 10 queries/s that run was slower: mix p99 93, dashboard p99 68.
+- adrollup's ingest cost covers 21 nodes, six copies and deduplication, at 5,000 events a request. The peers' covers
+  one copy at 250,000, and DuckDB has no rollups.
+- Repeated queries use no result cache in any system.
+- Commit 0dc8fd4 was measured [at 50M and 500M events](peer-comparison.md#commit-0dc8fd4-at-500m-and-50m-events).
+  At 500M, it had no advantage at p99 with the small page cache.
+
+The ingest ratio depends on the conditions, mostly through ClickHouse's cost. Each row is one run of phase `ingest`, in events
+per CPU second. The 20M runs have seed 48811907, and compared no answers.
+
+| History; duration | Events per request | adrollup | ClickHouse | Ratio |
+|---|---|---|---|---|
+| 200M; 10 s, as above | Default: 5,000 and 250,000 | 141,000 | 144,000 | 0.98 |
+| 20M; 30 s | Default | 147,000 | 87,000 | 1.7 |
+| 20M; 30 s | `--batch-size 50000` for both, which is worse for ClickHouse | 177,000 | 63,000 | 2.8 |
+
+## Sustained peak
+
+21 nodes at 1.5M events/s and 100 queries/s, timed for 180 s while the data grows from 5M to about 300M events
+(`run` at commit 0dc8fd4, seed 816413165, with `log_retention=10s` so that the disk holds it).
+
+| | |
+|---|---|
+| Events/s accepted; batches refused | 1,500,000; none |
+| Mix p50 / p99, of 18,000 queries | 12 / 56 ms |
+| p99 of dashboards; of the large advertiser's dashboards / ad hoc queries | 48; 58 / 82 ms |
+| Refused, over 3 s or partial | 0 |
+| Wrong answers, of 61 checked | 0 |
+| Acknowledgement p50 / p99 | 20 / 40 ms |
+| Saved to visible p50 / p99 | 182 / 324 ms |
+| Events per CPU second, all nodes, with the reports | 114,000 |
+| Highest replica lag, sampled every 5 s | 0.6 s |
+| Segments after 0, 60, 120 and 180 s | 62, 122, 173, 225 |
+
+Folding kept up. Segments grew by one for every 1.7M events, which is expected, since a full memtable's segment
+[is not rewritten](../docs/storage.md#write-path). The backlog of rollup merges was not recorded.
+
+## Against the tag `baseline`
+
+Three alternating runs of each, with the current load driver and seeds 93044171 to 93044173: `run --events 20000000
+--event-rate 1500000 --seconds 20 --warmup-seconds 6 --checked-queries 30`. The host stole at most 0.15 cores. Cells give the
+median and the range, with latencies in milliseconds.
+
+| | `baseline` | 699e6c6 |
+|---|---|---|
+| Mix p50 | 28 (20 to 32) | 14 (14 to 15) |
+| Mix p99 | 235 (235 to 251) | 66 (52 to 95) |
+| Dashboard p99 | 218 (198 to 243) | 56 (47 to 58) |
+| p99 of the large advertiser's ad hoc queries | 431 (320 to 446) | 144 (109 to 150) |
+| Acknowledgement p50 | 36 (35 to 39) | 23 (22 to 27) |
+| Acknowledgement p99 | 86 (77 to 88) | 43 (40 to **421**) |
+| Saved to visible p99 | 1,307 (697 to 2,154) | 320 (309 to 336) |
+| Thousand events per CPU second: live with reports | 59 (58 to 60) | 92 (91 to 97) |
+| Backfill from a cold start, JIT compilation included | 43 (42 to 46) | 68 (68 to 70) |
+
+Every run accepted 1.5M events/s. No report was refused, partial or over 3 s, and none of a run's 61 checked answers was wrong.
+The figure in bold is worse than the baseline's. [An earlier run](baseline.md#the-tag-against-bae0d10) had one like it, probably from [pauses of the load driver](small-requests.md#the-acknowledgement-p99-of-421-ms).
