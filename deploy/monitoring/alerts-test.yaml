@@ -7,6 +7,9 @@ tests:
       - {series: 'up{instance="n",job="adrollup"}', values: 1+0x45}
       - {series: 'adrollup_metadata_can_vote{instance="n",job="adrollup"}', values: 1+0x45}
       - {series: 'adrollup_metadata_can_vote{instance="m",job="adrollup"}', values: 1+0x45}
+      - {series: 'adrollup_zone_nodes{instance="n",job="adrollup",zone="x"}', values: 1+0x45}
+      - {series: 'adrollup_zone_nodes{instance="n",job="adrollup",zone=""}', values: 2+0x45}
+      - {series: 'adrollup_zone_info{instance="n",job="adrollup",zone="x"}', values: 1+0x45}
       - {series: 'adrollup_ready{instance="n",job="adrollup"}', values: 1+0x45}
       - {series: 'adrollup_watermark_lag_seconds{instance="n",job="adrollup",site="east",group="east"}', values: 1+0x45}
       - {series: 'adrollup_replica_answering{instance="n",job="adrollup",shard="0"}', values: 1+0x45}
@@ -59,6 +62,9 @@ tests:
   - name: each fault raises its alert
     interval: 1m
     input_series:
+      - {series: 'adrollup_zone_nodes{instance="n",job="adrollup",zone="isolated"}', values: 1+0x45}
+      - {series: 'adrollup_zone_nodes{instance="n",job="adrollup",zone="stopped"}', values: 1+0x45}
+      - {series: 'adrollup_zone_info{instance="n",job="adrollup",zone="isolated"}', values: 1+0x45}
       - {series: 'up{instance="n",job="adrollup"}', values: 0+0x45}
       - {series: 'adrollup_ready{instance="n",job="adrollup"}', values: 0+0x45}
       - {series: 'adrollup_watermark_lag_seconds{instance="n",job="adrollup",site="east",group="east"}', values: 60+0x45}
@@ -256,6 +262,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "Fewer than two metadata voters are available, so statements and catalog uploads fail"}
+      - alertname: ZoneUnavailable
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: critical, zone: isolated}
+            exp_annotations: {summary: "No node of zone isolated both answers and reaches another zone"}
+          - exp_labels: {severity: critical, zone: stopped}
+            exp_annotations: {summary: "No node of zone stopped both answers and reaches another zone"}
       - alertname: ArchiveScrubOverdue
         eval_time: 45m
         exp_alerts:

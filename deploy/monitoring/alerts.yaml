@@ -226,6 +226,15 @@ groups:
         annotations:
           summary: "Fewer than two metadata voters are available, so statements and catalog uploads fail"
 
+      - alert: ZoneUnavailable
+        expr: |
+          max by (zone) (adrollup_zone_nodes{zone!=""})
+          unless on (zone) (adrollup_zone_info and on (instance) adrollup_replica_peer_ready == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of zone {{ $labels.zone }} both answers and reaches another zone"
+
       - alert: ArchiveScrubOverdue
         expr: adrollup_archive_scrub_age_seconds > 2 * adrollup_archive_scrub_interval_seconds
         for: 30m

@@ -13,6 +13,7 @@ async function openOperations(
     const json: { nodes: ClusterNode[] } = await (await route.fetch()).json();
     for (const node of json.nodes) {
       if (isSilent(node.name)) node.status = null;
+      if (node.shard !== null) node.zone = `zone-of-${node.name}`;
       if (node.status) changeSections(node.status.sections);
     }
     await route.fulfill({ json });
@@ -37,4 +38,10 @@ test("tells a slow link from a cut one", async ({ page }) => {
   await openOperations(page, (name) => name.startsWith("ap-south"));
   await expect(getRows(page, "Sites").last()).toHaveText(/mirroring.*about 24\.0 h/);
   await expect(getRows(page, "Nodes").filter({ hasText: "ap-south-1" })).toContainText("slow");
+});
+
+test("shows a zone whose nodes do not answer", async ({ page }) => {
+  await openOperations(page, (name) => name === "central-1");
+  await expect(getRows(page, "Zones").first()).toHaveText(/zone-of-central-1unreachable\s*0 of 1/);
+  await expect(getRows(page, "Zones").last()).toHaveText(/ready\s*1 of 1/);
 });

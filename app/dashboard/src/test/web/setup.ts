@@ -80,7 +80,10 @@ async function declareFields(): Promise<void> {
       dimensions: { deal_id: { type: "string" } },
       event_types: { viewable: { metric: "viewables" } },
       amounts: { fee_micros: { money: true }, latency_micros: { money: false } },
-      metrics: { margin_micros: "revenue_micros - cost_micros - fee_micros" },
+      metrics: {
+        margin_micros: "revenue_micros - cost_micros - fee_micros",
+        view_ratio: "viewables / latency_micros",
+      },
     }),
   );
   await runCommand("schema", "apply", file);

@@ -3,7 +3,14 @@ import { useIsStale } from "../api/freshness";
 import { useApi } from "../api/requests";
 import { type Column, DataTable } from "../components/DataTable";
 import { RequestStatus } from "../components/RequestStatus";
-import { type ClusterNode, isMirrored, type SiteSummary, summarizeSites } from "./status";
+import {
+  type ClusterNode,
+  isMirrored,
+  type SiteSummary,
+  summarizeSites,
+  summarizeZones,
+  type ZoneSummary,
+} from "./status";
 
 const REFRESH_INTERVAL_MS = 3000;
 const MAX_AGE_MS = 15_000;
@@ -90,13 +97,30 @@ const SITE_COLUMNS: Column<SiteSummary>[] = [
   },
 ];
 
+function renderZoneState({ nodeCount, answeringCount, readyCount }: ZoneSummary): ReactNode {
+  if (answeringCount === 0) return renderState("unreachable", false);
+  return readyCount === nodeCount ? renderState("ready", true) : renderState("degraded", false);
+}
+
+const ZONE_COLUMNS: Column<ZoneSummary>[] = [
+  { id: "zone", label: "Zone", renderCell: ({ zone }) => zone },
+  { id: "state", label: "State", renderCell: renderZoneState },
+  {
+    id: "ready",
+    label: "Ready nodes",
+    isNumeric: true,
+    renderCell: ({ readyCount, nodeCount }) => `${readyCount} of ${nodeCount}`,
+  },
+];
+
 const createNodeColumns = (nodes: ClusterNode[]): Column<ClusterNode>[] => [
   { id: "name", label: "Node", renderCell: ({ name }) => name },
   { id: "state", label: "State", renderCell: (node) => renderNodeState(node, nodes) },
   {
     id: "role",
     label: "Role",
-    renderCell: ({ site, shard }) => (site ? `Log of ${site}` : `Replica of shard ${shard}`),
+    renderCell: ({ site, shard, zone }) =>
+      site ? `Log of ${site}` : `Replica of shard ${shard}${zone ? ` in ${zone}` : ""}`,
   },
   {
     id: "events",
@@ -119,6 +143,7 @@ export function OperationsPage(): ReactNode {
     { refetchInterval: REFRESH_INTERVAL_MS },
   );
   const isStale = useIsStale([cluster], MAX_AGE_MS);
+  const zones = summarizeZones(cluster.data?.nodes ?? []);
   return (
     <>
       {cluster.data && (
@@ -146,6 +171,12 @@ export function OperationsPage(): ReactNode {
               For an unreachable site it is estimated from the last release.
             </p>
           </section>
+          {zones.length > 0 && (
+            <section className="panel">
+              <h2>Zones</h2>
+              <DataTable label="Zones" columns={ZONE_COLUMNS} rows={zones} />
+            </section>
+          )}
           <section className="panel">
             <h2>Nodes</h2>
             <DataTable

@@ -25,6 +25,7 @@ export interface ClusterNode {
   name: string;
   site: string | null;
   shard: number | null;
+  zone: string | null;
   error: string | null;
   status: {
     time_ms: number;
@@ -130,6 +131,25 @@ export function summarizeSites(nodes: ClusterNode[], maxOutageMs: number): SiteS
       isReachable: hasStatus || siteNodes.some(({ name }) => isMirrored(nodes, name)),
       bufferMs: hasStatus ? reportedBufferMs : estimateBufferMs(nodes, site),
       refusalCode: refusalCodes[0],
+    };
+  });
+}
+
+export interface ZoneSummary {
+  zone: string;
+  nodeCount: number;
+  answeringCount: number;
+  readyCount: number;
+}
+
+export function summarizeZones(nodes: ClusterNode[]): ZoneSummary[] {
+  return [...new Set(nodes.flatMap((node) => node.zone ?? []))].map((zone) => {
+    const zoneNodes = nodes.filter((node) => node.zone === zone);
+    return {
+      zone,
+      nodeCount: zoneNodes.length,
+      answeringCount: zoneNodes.filter(({ status }) => status).length,
+      readyCount: zoneNodes.filter(({ status }) => status?.ready).length,
     };
   });
 }

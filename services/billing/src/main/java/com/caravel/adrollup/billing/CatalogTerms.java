@@ -23,9 +23,8 @@ record CatalogTerms(List<AdvertiserEntry> entries, Map<Long, FormerCurrencies> f
 
   /** Reflects every completed upload. Blocks. */
   static CatalogTerms read(AdvertiserCatalog catalog) throws IOException, InterruptedException {
-    // An upload stores its former currencies first, so no entry is newer than them.
-    List<AdvertiserEntry> entries = catalog.listAllEntries();
-    return new CatalogTerms(entries, catalog.readAllFormerCurrencies());
+    AdvertiserCatalog.Listing listing = catalog.openCommittedListing();
+    return new CatalogTerms(listing.getEntries(), listing.readFormerCurrencies());
   }
 
   /** Returns the currency of each advertiser that has one throughout its range in period. */

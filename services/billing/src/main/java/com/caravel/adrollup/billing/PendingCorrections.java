@@ -109,7 +109,7 @@ public record PendingCorrections(
       return List.of();
     }
     Set<Long> acceptingAdvertisers =
-        RepeatChecks.listAcceptingAdvertisers(catalog.listAllEntries());
+        RepeatChecks.listAcceptingAdvertisers(catalog.openCommittedListing().getEntries());
     LongFunction<List<TimeRange>> rangesByAdvertiser =
         advertiser ->
             firstPeriods.stream()

@@ -75,6 +75,13 @@ public final class DocumentStore {
     return new DocumentSnapshot(view, environment.topology());
   }
 
+  /** Returns this node's copy after a refresh, with the consistency of {@link #listDocuments}. */
+  public DocumentSnapshot readCachedSnapshot() throws IOException, InterruptedException {
+    refreshCache();
+    MetadataReplica.View view = log.getView();
+    return view.head().migrated() && view.isComplete() ? new DocumentSnapshot(view, environment.topology()) : readSnapshot();
+  }
+
   /**
    * Throws {@code documents_unavailable} while other nodes may have documents that the log lacks.
    */
@@ -290,10 +297,17 @@ public final class DocumentStore {
 
   /** Returns the content of a revision of snapshot, even if it has been replaced since. */
   public byte[] readContent(DocumentSnapshot snapshot, DocumentId id) throws IOException {
-    Segment.Location location = log.getView().documents().findLocation(id);
-    return readWithRepair(
-        Objects.requireNonNullElse(location, snapshot.getView().documents().findLocation(id)),
-        log.getSegmentFiles()::readContent);
+    return readWithRepair(findLocation(snapshot, id), log.getSegmentFiles()::readContent);
+  }
+
+  /** Works like {@link #readContent}, without holding the content in memory. */
+  public InputStream openContent(DocumentSnapshot snapshot, DocumentId id) throws IOException {
+    return readWithRepair(findLocation(snapshot, id), log.getSegmentFiles()::openContent);
+  }
+
+  private Segment.Location findLocation(DocumentSnapshot snapshot, DocumentId id) {
+    return Objects.requireNonNullElse(
+        log.getView().documents().findLocation(id), snapshot.getView().documents().findLocation(id));
   }
 
   private <T> @Nullable T readFromSegment(DocumentId id, ContentReader<T> reader)

@@ -83,10 +83,13 @@ final class MetadataReplica {
     this.segments = segments;
     updates = new SerialExecutor(environment.loop());
     LogHead initial = LogHead.createInitial(environment.topology());
-    state =
-        Objects.requireNonNullElse(
-                readState(environment.disk()), new State(initial, List.of(), Vote.NONE))
-            .advanceTo(initial);
+    State stored = readState(environment.disk());
+    if (stored == null) {
+      stored = new State(initial, List.of(), LegacyVotes.readVote(environment.disk(), environment.topology()));
+    } else if (stored.head().migrated()) {
+      LegacyVotes.deleteFiles(environment.disk());
+    }
+    state = stored.advanceTo(initial);
     pendingState = state;
     view =
         new View(

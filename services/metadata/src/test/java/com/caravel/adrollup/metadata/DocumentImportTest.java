@@ -1,4 +1,8 @@
 package com.caravel.adrollup.metadata;
+import com.caravel.adrollup.transport.StateFile;
+
+import java.util.Map;
+
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -73,6 +77,22 @@ class DocumentImportTest {
   }
 
   @Test
+  void versionThatAnEarlierReleaseChoseKeepsItsContent() throws IOException {
+    LogCluster cluster = new LogCluster(1, 2);
+    Topology initial = cluster.getTopology();
+    Topology chosen = initial.withSettings(initial.settings().with("marker", "chosen"));
+    Topology competitor = initial.withSettings(initial.settings().with("marker", "competitor"));
+    storeVote(cluster, "central-1", 1, competitor);
+    storeVote(cluster, "central-2", 2, chosen);
+    storeVote(cluster, "central-3", 2, chosen);
+
+    cluster.listNodes().subList(0, 5).forEach(cluster::startNode);
+
+    assertThat(cluster.simulation.await(cluster.getLog("central-4").publishTopology(competitor))).isFalse();
+    assertThat(cluster.getTopology()).isEqualTo(chosen);
+  }
+
+  @Test
   void lateNodeReplacesNoDocumentAndDisplacesItsLedgerEntries() throws IOException {
     LogCluster cluster = new LogCluster(1, 2);
     storeFile(cluster, "central-6", LogCluster.createRevision(KIND, "7", 9, "unconfirmed"));
@@ -125,6 +145,12 @@ class DocumentImportTest {
 
     assertThat(cluster.getLog("central-1").isCaughtUp()).isTrue();
     assertThat(cluster.getLog("central-2").isCaughtUp()).isFalse();
+  }
+
+  private static void storeVote(LogCluster cluster, String nodeName, int round, Topology accepted) throws IOException {
+    Map<String, Long> ballot = Map.of("version", accepted.version(), "round", (long) round, "nonce", 7L);
+    new StateFile<>("topology-votes", 1, Object.class)
+        .write(cluster.simulation.getMachine(nodeName).getDisk(), Map.of("promised_ballot", ballot, "accepted_ballot", ballot, "accepted", accepted));
   }
 
   private static void storeFile(LogCluster cluster, String nodeName, Revision revision)

@@ -16,11 +16,11 @@ public record ClusterStatus(List<Member> nodes, long maxOutageMs) {
       String name,
       NodeRole role,
       @Nullable String site,
-      @Nullable Integer shard,
+      @Nullable Integer shard, @Nullable String zone,
       @Nullable NodeStatus status,
       @Nullable String error) {
     public Member withOutcome(@Nullable NodeStatus newStatus, @Nullable String newError) {
-      return new Member(name, role, site, shard, newStatus, newError);
+      return new Member(name, role, site, shard, zone, newStatus, newError);
     }
   }
 
@@ -33,7 +33,7 @@ public record ClusterStatus(List<Member> nodes, long maxOutageMs) {
                     group.nodes().stream()
                         .map(
                             name ->
-                                new Member(name, NodeRole.SITE, group.site(), null, null, null)));
+                                new Member(name, NodeRole.SITE, group.site(), null, null, null, null)));
     Stream<Member> centralNodes =
         topology.shards().stream()
             .flatMap(
@@ -41,9 +41,14 @@ public record ClusterStatus(List<Member> nodes, long maxOutageMs) {
                     shard.replicas().stream()
                         .map(
                             name ->
-                                new Member(name, NodeRole.CENTRAL, null, shard.id(), null, null)));
+                                new Member(name, NodeRole.CENTRAL, null, shard.id(), findZone(topology, name), null, null)));
     return new ClusterStatus(
         Stream.concat(siteNodes, centralNodes).toList(),
         topology.settings().getMillis(LogSettings.MAX_OUTAGE));
+  }
+
+  private static @Nullable String findZone(Topology topology, String nodeName) {
+    String zone = topology.getNode(nodeName).zone();
+    return zone.isEmpty() ? null : zone;
   }
 }

@@ -1,4 +1,8 @@
 package com.caravel.adrollup.server.metadata;
+import java.util.stream.Collectors;
+
+import java.util.TreeMap;
+
 
 import com.caravel.adrollup.backup.DocumentCopies;
 import com.caravel.adrollup.backup.DocumentRecovery;
@@ -101,6 +105,9 @@ public final class MetadataFeature implements Feature {
         status.canVote());
     sink.addGauge(
         "adrollup_metadata_bytes", "Size of the metadata log's segments.", status.sizeBytes());
+    environment.topology().getCentralNodes().stream()
+        .collect(Collectors.groupingBy(NodeSpec::zone, TreeMap::new, Collectors.counting()))
+        .forEach((zone, count) -> sink.addGauge("adrollup_zone_nodes", "Central nodes that the topology has in each zone.", count, "zone", zone));
     NodeSpec node = environment.topology().findNode(environment.nodeName());
     sink.addFlag(
         "adrollup_zone_info",
@@ -170,7 +177,7 @@ public final class MetadataFeature implements Feature {
 
   private static void sendEntries(Exchange exchange, AdvertiserCatalog catalog)
       throws IOException, InterruptedException {
-    List<AdvertiserEntry> entries = catalog.listEntries(exchange.getPrincipal()::canReadAdvertiser);
+    AdvertiserCatalog.Listing listing = catalog.openListing(exchange.getPrincipal()::canReadAdvertiser);
     exchange.sendStream(
         200,
         JSON_TYPE,
@@ -179,8 +186,8 @@ public final class MetadataFeature implements Feature {
           JsonGenerator generator = Json.MAPPER.createGenerator(output);
           generator.writeStartObject();
           generator.writeArrayFieldStart("advertisers");
-          for (AdvertiserEntry entry : entries) {
-            generator.writeObject(catalog.addName(entry));
+          for (int index = 0; index < listing.getEntryCount(); index++) {
+ generator.writeObject(listing.readNamedEntry(index));
           }
           generator.writeEndArray();
           generator.writeEndObject();

@@ -69,6 +69,7 @@ paths:
                         role: {enum: [site, central]}
                         site: {type: [string, "null"]}
                         shard: {type: [integer, "null"]}
+                        zone: {type: [string, "null"]}
                         status: {oneOf: [{$ref: "#/components/schemas/NodeStatus"}, {type: "null"}]}
                         error: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}

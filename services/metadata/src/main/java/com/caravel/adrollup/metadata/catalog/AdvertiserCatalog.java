@@ -1,4 +1,6 @@
 package com.caravel.adrollup.metadata.catalog;
+import java.util.Optional;
+
 
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentSnapshot;
@@ -55,6 +57,44 @@ public final class AdvertiserCatalog {
       AdvertiserEntry entry,
       @Nullable String shortName,
       boolean hasLongName) {}
+
+  /** The entries of one snapshot, so it has all of an upload or nothing. */
+  public final class Listing {
+    private final DocumentSnapshot snapshot;
+    private final List<Summary> summaries = new ArrayList<>();
+
+    private Listing(DocumentSnapshot snapshot, Predicate<Long> isVisible) throws IOException, InterruptedException {
+      this.snapshot = snapshot;
+      for (DocumentId revision : snapshot.listIds(DOCUMENT_KIND)) {
+        if (isVisible.test(Long.parseLong(revision.name()))) {
+          summaries.add(readSummary(revision, snapshot));
+        }
+      }
+    }
+
+    /** Returns the entries without any name. */
+    public List<AdvertiserEntry> getEntries() {
+      return summaries.stream().map(Summary::entry).toList();
+    }
+
+    public int getEntryCount() {
+      return summaries.size();
+    }
+
+    /** Returns an entry with the advertiser's name. */
+    public AdvertiserEntry readNamedEntry(int index) throws IOException, InterruptedException {
+      Summary summary = summaries.get(index);
+      return summary.entry().replaceNames(readName(summary, snapshot));
+    }
+
+    public Map<Long, FormerCurrencies> readFormerCurrencies() throws IOException {
+      Map<Long, FormerCurrencies> formerByAdvertiser = new HashMap<>();
+      for (DocumentId id : snapshot.listIds(FormerCurrencies.DOCUMENT_KIND)) {
+        formerByAdvertiser.put(Long.parseLong(id.name()), FormerCurrencies.decode(documents.readContent(snapshot, id)));
+      }
+      return formerByAdvertiser;
+    }
+  }
 
   private final DocumentStore documents;
   private final Clock clock;
@@ -180,26 +220,20 @@ public final class AdvertiserCatalog {
         : content;
   }
 
-  /** Returns the entries that isVisible accepts, without any name. */
+  /** Returns the entries of one snapshot that isVisible accepts, without any name. */
   public List<AdvertiserEntry> listEntries(Predicate<Long> isVisible)
       throws IOException, InterruptedException {
-    documents.checkMigrated();
-    return readSummaries(documents.listDocuments(DOCUMENT_KIND), isVisible);
+    return openListing(isVisible).getEntries();
   }
 
-  /**
-   * Works like {@link #listEntries}, but throws unless the result reflects every completed upload.
-   */
-  public List<AdvertiserEntry> listAllEntries() throws IOException, InterruptedException {
-    return readSummaries(documents.readSnapshot().listIds(DOCUMENT_KIND), _ -> true);
+  /** Works like {@link #listEntries}, and gives access to the names of that snapshot. */
+  public Listing openListing(Predicate<Long> isVisible) throws IOException, InterruptedException {
+    return new Listing(documents.readCachedSnapshot(), isVisible);
   }
 
-  /**
-   * Returns the former currencies by advertiser, with the consistency of {@link #listAllEntries}.
-   */
-  public Map<Long, FormerCurrencies> readAllFormerCurrencies()
-      throws IOException, InterruptedException {
-    return readFormerCurrencies(documents.readSnapshot().listIds(FormerCurrencies.DOCUMENT_KIND));
+  /** Returns all entries, or throws unless they reflect every completed upload. */
+  public Listing openCommittedListing() throws IOException, InterruptedException {
+    return new Listing(documents.readSnapshot(), _ -> true);
   }
 
   /** Reads revisions, or the successors that have replaced them meanwhile. */
@@ -247,19 +281,14 @@ public final class AdvertiserCatalog {
       throws IOException, InterruptedException {
     DocumentId revision =
         documents.findStoredRevision(DOCUMENT_KIND, Long.toString(advertiser)).orElse(null);
-    return revision == null ? null : readSummary(revision).entry();
-  }
-
-  /** Returns a listed entry with the advertiser's name. */
-  public AdvertiserEntry addName(AdvertiserEntry entry) throws IOException, InterruptedException {
-    return entry.replaceNames(readName(findRevision(entry.id())));
+    return revision == null ? null : readSummary(revision, null).entry();
   }
 
   /** Passes this node's names in dimensions of a listed advertiser to visitor. */
   public void visitNames(long advertiser, Set<Dimension> dimensions, NameVisitor visitor)
       throws IOException, InterruptedException {
     DocumentId revision = findRevision(Long.toString(advertiser));
-    String name = dimensions.contains(Dimension.ADVERTISER) ? readName(revision) : null;
+    String name = dimensions.contains(Dimension.ADVERTISER) ? readName(readSummary(revision, null), null) : null;
     if (name != null) {
       visitor.visitName(Dimension.ADVERTISER, advertiser, name);
     }
@@ -367,27 +396,28 @@ public final class AdvertiserCatalog {
     return content == null ? openEntry(Long.parseLong(revision.name())) : content;
   }
 
-  private AdvertiserEntry parseSummary(DocumentId revision)
+  /** Without a snapshot, it reads the successor of a revision that has been replaced. */
+  private AdvertiserEntry parseSummary(DocumentId revision, @Nullable DocumentSnapshot snapshot)
       throws IOException, InterruptedException {
-    try (InputStream content = openRevision(revision)) {
+    try (InputStream content = snapshot == null ? openRevision(revision) : documents.openContent(snapshot, revision)) {
       return EntryParser.parseSummary(content);
     }
   }
 
-  private @Nullable String readName(DocumentId revision) throws IOException, InterruptedException {
-    Summary summary = readSummary(revision);
-    return summary.hasLongName() ? parseSummary(revision).name() : summary.shortName();
+  private @Nullable String readName(Summary summary, @Nullable DocumentSnapshot snapshot) throws IOException, InterruptedException {
+    return summary.hasLongName() ? parseSummary(summary.revision(), snapshot).name() : summary.shortName();
   }
 
-  private Summary readSummary(DocumentId revision) throws IOException, InterruptedException {
+  private Summary readSummary(DocumentId revision, @Nullable DocumentSnapshot snapshot) throws IOException, InterruptedException {
     Summary summary = summariesById.get(revision.name());
     if (summary == null || !summary.revision().equals(revision)) {
-      AdvertiserEntry entry = parseSummary(revision);
+      AdvertiserEntry entry = parseSummary(revision, snapshot);
       boolean hasLongName = entry.name() != null && entry.name().length() > MAX_CACHED_NAME_LENGTH;
-      summary =
-          new Summary(
-              revision, entry.replaceNames(null), hasLongName ? null : entry.name(), hasLongName);
-      summariesById.put(revision.name(), summary);
+      summary = new Summary(revision, entry.replaceNames(null), hasLongName ? null : entry.name(), hasLongName);
+      // Otherwise the content may be that of the successor.
+      if (documents.findStoredRevision(DOCUMENT_KIND, revision.name()).equals(Optional.of(revision))) {
+        summariesById.put(revision.name(), summary);
+      }
     }
     return summary;
   }
@@ -397,7 +427,7 @@ public final class AdvertiserCatalog {
     List<AdvertiserEntry> entries = new ArrayList<>();
     for (DocumentId revision : revisions) {
       if (isVisible.test(Long.parseLong(revision.name()))) {
-        entries.add(readSummary(revision).entry());
+        entries.add(readSummary(revision, null).entry());
       }
     }
     return entries;
