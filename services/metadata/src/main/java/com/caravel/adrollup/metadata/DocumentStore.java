@@ -79,7 +79,9 @@ public final class DocumentStore {
   public DocumentSnapshot readCachedSnapshot() throws IOException, InterruptedException {
     refreshCache();
     MetadataReplica.View view = log.getView();
-    return view.head().migrated() && view.isComplete() ? new DocumentSnapshot(view, environment.topology()) : readSnapshot();
+    return view.head().migrated() && view.isComplete()
+        ? new DocumentSnapshot(view, environment.topology())
+        : readSnapshot();
   }
 
   /**
@@ -307,7 +309,8 @@ public final class DocumentStore {
 
   private Segment.Location findLocation(DocumentSnapshot snapshot, DocumentId id) {
     return Objects.requireNonNullElse(
-        log.getView().documents().findLocation(id), snapshot.getView().documents().findLocation(id));
+        log.getView().documents().findLocation(id),
+        snapshot.getView().documents().findLocation(id));
   }
 
   private <T> @Nullable T readFromSegment(DocumentId id, ContentReader<T> reader)

@@ -1,15 +1,10 @@
 package com.caravel.adrollup.metadata;
-import com.caravel.adrollup.transport.UnreadableFileException;
-
-import com.caravel.adrollup.transport.CorruptFileException;
-
-import com.caravel.adrollup.transport.StateFile;
-
-import com.caravel.adrollup.transport.Disk;
 
 import com.caravel.adrollup.model.topology.Topology;
-
-
+import com.caravel.adrollup.transport.CorruptFileException;
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.StateFile;
+import com.caravel.adrollup.transport.UnreadableFileException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -55,11 +50,20 @@ final class LegacyVotes {
     }
     long index = LogHead.createInitial(installed).index() + 1;
     LegacyBallot legacy = state.acceptedBallot();
-    Ballot ballot = new Ballot(index, (legacy.version() << ROUND_BITS) + legacy.round(), legacy.nonce());
+    Ballot ballot =
+        new Ballot(index, (legacy.version() << ROUND_BITS) + legacy.round(), legacy.nonce());
     return new Vote(
         ballot,
         ballot,
-        new LogHead(index, accepted.version(), List.of(), List.of(), Map.of(LogHead.TOPOLOGY, index), List.of(), false, accepted));
+        new LogHead(
+            index,
+            accepted.version(),
+            List.of(),
+            List.of(),
+            Map.of(LogHead.TOPOLOGY, index),
+            List.of(),
+            false,
+            accepted));
   }
 
   static void deleteFiles(Disk disk) throws IOException {

@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -85,7 +84,9 @@ final class MetadataReplica {
     LogHead initial = LogHead.createInitial(environment.topology());
     State stored = readState(environment.disk());
     if (stored == null) {
-      stored = new State(initial, List.of(), LegacyVotes.readVote(environment.disk(), environment.topology()));
+      stored =
+          new State(
+              initial, List.of(), LegacyVotes.readVote(environment.disk(), environment.topology()));
     } else if (stored.head().migrated()) {
       LegacyVotes.deleteFiles(environment.disk());
     }

@@ -1,8 +1,4 @@
 package com.caravel.adrollup.metadata;
-import com.caravel.adrollup.transport.StateFile;
-
-import java.util.Map;
-
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.model.topology.TopologyBuilder;
+import com.caravel.adrollup.transport.StateFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -88,7 +86,8 @@ class DocumentImportTest {
 
     cluster.listNodes().subList(0, 5).forEach(cluster::startNode);
 
-    assertThat(cluster.simulation.await(cluster.getLog("central-4").publishTopology(competitor))).isFalse();
+    assertThat(cluster.simulation.await(cluster.getLog("central-4").publishTopology(competitor)))
+        .isFalse();
     assertThat(cluster.getTopology()).isEqualTo(chosen);
   }
 
@@ -147,10 +146,14 @@ class DocumentImportTest {
     assertThat(cluster.getLog("central-2").isCaughtUp()).isFalse();
   }
 
-  private static void storeVote(LogCluster cluster, String nodeName, int round, Topology accepted) throws IOException {
-    Map<String, Long> ballot = Map.of("version", accepted.version(), "round", (long) round, "nonce", 7L);
+  private static void storeVote(LogCluster cluster, String nodeName, int round, Topology accepted)
+      throws IOException {
+    Map<String, Long> ballot =
+        Map.of("version", accepted.version(), "round", (long) round, "nonce", 7L);
     new StateFile<>("topology-votes", 1, Object.class)
-        .write(cluster.simulation.getMachine(nodeName).getDisk(), Map.of("promised_ballot", ballot, "accepted_ballot", ballot, "accepted", accepted));
+        .write(
+            cluster.simulation.getMachine(nodeName).getDisk(),
+            Map.of("promised_ballot", ballot, "accepted_ballot", ballot, "accepted", accepted));
   }
 
   private static void storeFile(LogCluster cluster, String nodeName, Revision revision)

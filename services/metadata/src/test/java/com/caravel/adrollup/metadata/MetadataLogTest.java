@@ -336,15 +336,20 @@ class MetadataLogTest {
   @Test
   void ledgerEntryWaitsForSpaceOnAQuorum() throws IOException {
     startCluster(2);
-    List<SimulatedDisk> disks = VOTERS.subList(0, 2).stream().map(name -> cluster.simulation.getMachine(name).getDisk()).toList();
+    List<SimulatedDisk> disks =
+        VOTERS.subList(0, 2).stream()
+            .map(name -> cluster.simulation.getMachine(name).getDisk())
+            .toList();
     disks.forEach(disk -> disk.setTotalBytes(disk.getTotalBytes() - disk.getUsableBytes()));
     Revision[] revisions = {
       LogCluster.createRevision(KIND, "a", 0, "x".repeat(100_000)),
       LogCluster.createRevision(Ledger.DOCUMENT_KIND, "0000000001", 1, "a")
     };
 
-    assertThatThrownBy(() -> cluster.writeRevisions("central-4", revisions)).hasFieldOrPropertyWithValue("code", "documents_unavailable");
-    assertThat(cluster.listNodes()).allMatch(name -> cluster.getLog(name).getView().documents().getKinds().isEmpty());
+    assertThatThrownBy(() -> cluster.writeRevisions("central-4", revisions))
+        .hasFieldOrPropertyWithValue("code", "documents_unavailable");
+    assertThat(cluster.listNodes())
+        .allMatch(name -> cluster.getLog(name).getView().documents().getKinds().isEmpty());
 
     disks.getLast().setTotalBytes(SimulatedDisk.DEFAULT_TOTAL_BYTES);
     cluster.writeRevisions("central-4", revisions);
@@ -356,7 +361,8 @@ class MetadataLogTest {
   @Test
   void copiesTheSuccessorOfARevisionThatIsReplacedDuringACopy() throws IOException {
     startCluster(2);
-    cluster.writeRevisions("central-1", LogCluster.createRevision(KIND, "a", 1, "x".repeat(4 << 20)));
+    cluster.writeRevisions(
+        "central-1", LogCluster.createRevision(KIND, "a", 1, "x".repeat(4 << 20)));
     SimulatedNetwork network = cluster.simulation.getNetwork();
     List<String> others = cluster.listNodes().subList(0, 5);
     others.forEach(name -> network.setLatencyMs(name, "central-6", 100));
@@ -367,11 +373,15 @@ class MetadataLogTest {
     String replacedPath = listSegmentPaths("central-1").getFirst();
 
     cluster.writeRevisions("central-1", LogCluster.createRevision(KIND, "a", 2, "new"));
-    cluster.simulation.runUntil(() -> others.stream().noneMatch(name -> listSegmentPaths(name).contains(replacedPath)), 120_000);
+    cluster.simulation.runUntil(
+        () -> others.stream().noneMatch(name -> listSegmentPaths(name).contains(replacedPath)),
+        120_000);
     cluster.simulation.getMachine("central-6").setPaused(false);
     cluster.simulation.runUntil(cluster.getLog("central-6")::isCaughtUp, 30_000);
 
-    assertThat(cluster.getLog("central-6").getView().documents().listIds(KIND)).extracting(DocumentId::version).containsExactly(2L);
+    assertThat(cluster.getLog("central-6").getView().documents().listIds(KIND))
+        .extracting(DocumentId::version)
+        .containsExactly(2L);
     assertThat(cluster.readContents("central-6", KIND)).containsExactly("new");
   }
 

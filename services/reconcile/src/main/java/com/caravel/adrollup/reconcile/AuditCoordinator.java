@@ -77,9 +77,13 @@ record AuditCoordinator(
         .write(documents);
   }
 
-  private Coverage auditSums(Coverage batches) throws InterruptedException {
+  private Coverage auditSums(Coverage batches) throws IOException, InterruptedException {
+    Coverage audited =
+        AuditProgress.read(documents)
+            .computeCoverage()
+            .union(environment.topology().getLostCoverage());
     TaskState state = new TaskState();
-    new SumAudit(client).auditBatches(batches, state);
+    new SumAudit(client).auditBatches(batches, audited.difference(batches), state);
     state.setProgress(1);
     run.recordAuditStatus(environment.random().nextLong(), state.getStatus());
     return state.getStatus().batches();

@@ -7,8 +7,6 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.store.BodyProbes;
-import com.caravel.adrollup.store.FoldSum;
-import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
 import com.caravel.adrollup.transport.Message;
 import java.util.ArrayList;
@@ -132,12 +130,12 @@ final class AuditedReplicas {
     }
   }
 
-  /** Returns the results of the store's takeFoldSum by replica, without those that fail. */
-  Map<String, FoldSum> takeFoldSums(List<Shard> shards) {
+  /** Returns the sums by replica, without those that fail. */
+  Map<String, ReconcileProtocol.SumResponse> fetchFoldSums(List<Shard> shards, Coverage audited) {
     return callReplicas(
         shards.stream().flatMap(shard -> shard.replicas().stream()).toList(),
-        ReconcileProtocol.TAKE_FOLD_SUM,
-        Empty.MESSAGE);
+        ReconcileProtocol.GET_FOLD_SUMS,
+        Message.of(new ReconcileProtocol.SumRequest(audited)));
   }
 
   private <Q, R> Map<String, R> callShard(

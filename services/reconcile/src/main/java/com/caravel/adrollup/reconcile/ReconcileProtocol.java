@@ -4,7 +4,6 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
-import com.caravel.adrollup.store.FoldSum;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Empty;
@@ -68,6 +67,11 @@ final class ReconcileProtocol {
   /** Refused until the replica contains requiredCoverage. */
   record CoveredRequest(Coverage requiredCoverage) {}
 
+  /** The replica may forget its sums of the audited batches. */
+  record SumRequest(Coverage audited) {}
+
+  record SumResponse(List<FoldSumHistory.Interval> intervals) {}
+
   static final Endpoint<PassRequest, TaskStatus> PASS =
       new Endpoint<>("reconcile.pass", PassRequest.class, TaskStatus.class, Access.CENTRAL);
 
@@ -77,8 +81,8 @@ final class ReconcileProtocol {
   static final Endpoint<DigestRequest, Digests> DIGESTS =
       new Endpoint<>("reconcile.digests", DigestRequest.class, Digests.class, Access.CENTRAL);
 
-  static final Endpoint<Empty, FoldSum> TAKE_FOLD_SUM =
-      new Endpoint<>("reconcile.take_fold_sum", Empty.class, FoldSum.class, Access.CENTRAL);
+  static final Endpoint<SumRequest, SumResponse> GET_FOLD_SUMS =
+      new Endpoint<>("reconcile.fold_sums", SumRequest.class, SumResponse.class, Access.CENTRAL);
 
   /** Returns the hashes, among the probes in the payload, of the bodies that the replica lacks. */
   static final Endpoint<CoveredRequest, long[]> FIND_ABSENT =

@@ -8,6 +8,7 @@ import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
 import com.caravel.adrollup.replica.ExpiredDayVerifier;
 import com.caravel.adrollup.replica.Replica;
+import com.caravel.adrollup.replica.ReplicaStatus;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.Endpoint;
@@ -47,6 +48,8 @@ final class ReplicaReconciler implements AutoCloseable {
   private final ExecutorService recountExecutor;
 
   private final AtomicLong repairToken;
+  private final FoldSumHistory foldSums = new FoldSumHistory();
+  private long summedRepairCount;
   private volatile VerifiedContents verified;
 
   /** The range of the last pass that a statement started, unless a difference was found since. */
@@ -76,12 +79,7 @@ final class ReplicaReconciler implements AutoCloseable {
         (_, request) ->
             audits.pollTask(request.body().taskId(), state -> runAudit(request.body(), state)));
     registerHandler(
-        ReconcileProtocol.TAKE_FOLD_SUM,
-        (_, _) -> {
-          // The sum of a replica that is catching up would have few of the audited batches.
-          replica.pinSnapshot().close();
-          return replica.getStore().takeFoldSum().thenApply(Message::of);
-        });
+        ReconcileProtocol.GET_FOLD_SUMS, (_, request) -> listFoldSums(request.body().audited()));
     registerHandler(ReconcileProtocol.UNION, (_, request) -> uniteBatch(request));
     registerHandler(
         ReconcileProtocol.FIND_ABSENT,
@@ -154,6 +152,26 @@ final class ReplicaReconciler implements AutoCloseable {
               environment.checkDiskNotStalled();
               return handler.handle(caller, request);
             });
+  }
+
+  private CompletableFuture<Message<ReconcileProtocol.SumResponse>> listFoldSums(Coverage audited) {
+    // A replica that is catching up has few of the pending batches.
+    replica.pinSnapshot().close();
+    ReplicaStatus status = replica.getStatus();
+    boolean repaired =
+        status.repair() != null || status.completedRepairCount() != summedRepairCount;
+    summedRepairCount = status.completedRepairCount();
+    return replica
+        .getStore()
+        .takeFoldSum()
+        .thenApplyAsync(
+            sum ->
+                Message.of(
+                    new ReconcileProtocol.SumResponse(
+                        foldSums.addInterval(
+                            new FoldSumHistory.Interval(sum.batches(), sum.sum(), repaired),
+                            audited))),
+            environment.loop());
   }
 
   private SnapshotRecount.Result recountSnapshot(SnapshotRecount recount, StoreSnapshot snapshot) {

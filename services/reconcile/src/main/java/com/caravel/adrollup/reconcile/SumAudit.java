@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -30,16 +31,17 @@ import org.slf4j.LoggerFactory;
  * FoldSum} with the sums that the sites compute from their own disks.
  *
  * <p>It can only accept: a {@link LogAudit} looks up the events of all other batches, and finds
- * what is missing. A batch is accepted if two replicas of each shard have folded it, and every
- * replica that answers agrees with the sites. Methods block.
+ * what is missing. A batch is accepted if its sums on two replicas of each shard agree with the
+ * sites, and no replica's differs, unless that has copied rows from a peer. Methods block.
  */
 final class SumAudit {
   private static final Logger LOGGER = LoggerFactory.getLogger(SumAudit.class);
   private static final int MAX_REQUEST_RANGE_COUNT = 256;
+  private static final int MAX_ATTEMPT_COUNT = 2;
 
   private final NodeEnvironment environment;
   private final ReplicaClient client;
-  private final SiteLogs logs;
+
   private final List<Shard> shards;
   private final Queue<StreamSums> siteSums = new ConcurrentLinkedQueue<>();
 
@@ -52,7 +54,6 @@ final class SumAudit {
   SumAudit(ReplicaClient client) {
     this.client = client;
     environment = client.environment();
-    logs = new SiteLogs(environment, client.detector(), client.silenceTimeoutMs());
     shards =
         environment.topology().getActiveShards().stream()
             .sorted(Comparator.comparingLong(shard -> shard.range().end()))
@@ -60,84 +61,107 @@ final class SumAudit {
   }
 
   /** Adds the accepted part of batches, and its number of events to state. */
-  void auditBatches(Coverage batches, TaskState state) throws InterruptedException {
-    Map<String, FoldSum> sumsByReplica = new AuditedReplicas(client, state).takeFoldSums(shards);
-    List<Coverage> folded = sumsByReplica.values().stream().map(FoldSum::batches).toList();
-    Coverage accepted =
-        shards.stream()
-            .map(shard -> selectFoldedByQuorum(shard, sumsByReplica))
-            .reduce(batches, Coverage::intersection);
-    if (accepted.isEmpty()) {
-      return;
-    }
-    Coverage needed = folded.stream().reduce(Coverage.EMPTY, Coverage::union);
-    logs.locateBatches(needed);
-    if (!logs.getRetainedCoverage().containsAll(needed)) {
-      return;
-    }
-    fetchSiteSums(needed, Stream.concat(Stream.of(batches), folded.stream()).toList());
+  void auditBatches(Coverage batches, Coverage audited, TaskState state)
+      throws InterruptedException {
+    Map<String, List<FoldSumHistory.Interval>> intervalsByReplica = new TreeMap<>();
+    new AuditedReplicas(client, state)
+        .fetchFoldSums(shards, audited)
+        .forEach(
+            (replica, response) ->
+                intervalsByReplica.put(
+                    replica,
+                    response.intervals().stream()
+                        .filter(interval -> !interval.batches().intersection(batches).isEmpty())
+                        .toList()));
+    List<Coverage> folded =
+        intervalsByReplica.values().stream()
+            .flatMap(List::stream)
+            .map(FoldSumHistory.Interval::batches)
+            .toList();
+    Coverage summed = fetchSiteSums(folded, batches);
+    Coverage accepted = batches;
     for (int index = 0; index < shards.size(); index++) {
-      for (String replica : shards.get(index).replicas()) {
-        FoldSum sum = sumsByReplica.get(replica);
-        if (sum != null && !matchesSites(sum, index)) {
-          LOGGER.info(
-              "The sites do not confirm the sum of replica={}, so events are looked up", replica);
-          return;
-        }
-      }
+      accepted = accepted.intersection(selectConfirmed(index, intervalsByReplica, summed));
     }
     state.addBatches(accepted);
-    state.addRows(
-        siteSums.stream()
-            .filter(range -> range.isIn(accepted))
-            .mapToLong(range -> range.sums.eventCount())
-            .sum());
-    LOGGER.info("Audited {} log events by their sums", state.getStatus().rowCount());
-  }
-
-  /** A replica that has copied batches from a peer has no sum of them. Its pass compares them. */
-  private static Coverage selectFoldedByQuorum(Shard shard, Map<String, FoldSum> sumsByReplica) {
-    Coverage foldedOnce = Coverage.EMPTY;
-    Coverage foldedTwice = Coverage.EMPTY;
-    for (String replica : shard.replicas()) {
-      FoldSum sum = sumsByReplica.get(replica);
-      if (sum != null) {
-        foldedTwice = foldedTwice.union(foldedOnce.intersection(sum.batches()));
-        foldedOnce = foldedOnce.union(sum.batches());
-      }
-    }
-    return foldedTwice;
-  }
-
-  private boolean matchesSites(FoldSum sum, int shardIndex) {
-    long batchCount = 0;
-    long expectedSum = 0;
+    long eventCount = 0;
     for (StreamSums range : siteSums) {
-      if (range.isIn(sum.batches())) {
-        batchCount += range.sums.range().size();
-        expectedSum += range.sums.sums().get(shardIndex);
-      }
+      eventCount += range.isIn(accepted) ? range.sums.eventCount() : 0;
     }
-    return batchCount == sum.batches().getBatchCount() && expectedSum == sum.sum();
+    state.addRows(eventCount);
+    LOGGER.info("Audited {} log events by their sums", eventCount);
   }
 
-  /** Fetches the sums of batches, in ranges that lie wholly in or outside each of boundaries. */
-  private void fetchSiteSums(Coverage batches, List<Coverage> boundaries) {
-    try (ExecutorService executor = environment.threads().createPerTaskExecutor("audit-sums")) {
-      logs.assignBatches(batches)
-          .forEach(
-              (siteNode, assigned) ->
-                  assigned
-                      .asMap()
-                      .forEach(
-                          (stream, ranges) ->
-                              executor.execute(
-                                  () ->
-                                      fetchStreamSums(
-                                          siteNode,
-                                          stream,
-                                          divideRanges(stream, ranges, boundaries)))));
+  /** Returns the batches whose sums agree on two replicas of a shard, and differ on none. */
+  private Coverage selectConfirmed(
+      int shardIndex,
+      Map<String, List<FoldSumHistory.Interval>> intervalsByReplica,
+      Coverage summed) {
+    Coverage confirmedOnce = Coverage.EMPTY;
+    Coverage confirmedTwice = Coverage.EMPTY;
+    Coverage disputed = Coverage.EMPTY;
+    for (String replica : shards.get(shardIndex).replicas()) {
+      Coverage confirmed = Coverage.EMPTY;
+      for (FoldSumHistory.Interval interval : intervalsByReplica.getOrDefault(replica, List.of())) {
+        if (!summed.containsAll(interval.batches())) {
+          continue;
+        } else if (computeSiteSum(interval.batches(), shardIndex) == interval.sum()) {
+          confirmed = confirmed.union(interval.batches());
+        } else if (!interval.repaired()) {
+          LOGGER.info(
+              "The sites do not confirm a sum of replica={}, so events are looked up", replica);
+          disputed = disputed.union(interval.batches());
+        }
+      }
+      confirmedTwice = confirmedTwice.union(confirmedOnce.intersection(confirmed));
+      confirmedOnce = confirmedOnce.union(confirmed);
     }
+    return confirmedTwice.difference(disputed);
+  }
+
+  private long computeSiteSum(Coverage batches, int shardIndex) {
+    return siteSums.stream()
+        .filter(range -> range.isIn(batches))
+        .mapToLong(range -> range.sums.sums().get(shardIndex))
+        .sum();
+  }
+
+  /**
+   * Fetches the sums of those of intervals that the sites retain whole, in ranges that lie wholly
+   * in or outside each interval and pending. Returns the batches that have a sum.
+   */
+  private Coverage fetchSiteSums(List<Coverage> intervals, Coverage pending)
+      throws InterruptedException {
+    List<Coverage> boundaries = Stream.concat(Stream.of(pending), intervals.stream()).toList();
+    Coverage all = intervals.stream().reduce(Coverage.EMPTY, Coverage::union);
+    Coverage summed = Coverage.EMPTY;
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !summed.containsAll(all); attempt++) {
+      // After a site node's failure, new inventories select another one.
+      SiteLogs logs = new SiteLogs(environment, client.detector(), client.silenceTimeoutMs());
+      logs.locateBatches(all.difference(summed));
+      Coverage available = logs.getRetainedCoverage().union(summed);
+      all =
+          intervals.stream().filter(available::containsAll).reduce(Coverage.EMPTY, Coverage::union);
+      try (ExecutorService executor = environment.threads().createPerTaskExecutor("audit-sums")) {
+        for (var assigned : logs.assignBatches(all.difference(summed)).entrySet()) {
+          assigned
+              .getValue()
+              .asMap()
+              .forEach(
+                  (stream, ranges) ->
+                      executor.execute(
+                          () ->
+                              fetchStreamSums(
+                                  assigned.getKey(),
+                                  stream,
+                                  divideRanges(stream, ranges, boundaries))));
+        }
+      }
+      for (StreamSums range : siteSums) {
+        summed = summed.with(range.stream(), range.sums.range().start(), range.sums.range().end());
+      }
+    }
+    return summed;
   }
 
   private static List<OffsetRange> divideRanges(

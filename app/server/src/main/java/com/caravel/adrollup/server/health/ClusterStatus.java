@@ -16,7 +16,8 @@ public record ClusterStatus(List<Member> nodes, long maxOutageMs) {
       String name,
       NodeRole role,
       @Nullable String site,
-      @Nullable Integer shard, @Nullable String zone,
+      @Nullable Integer shard,
+      @Nullable String zone,
       @Nullable NodeStatus status,
       @Nullable String error) {
     public Member withOutcome(@Nullable NodeStatus newStatus, @Nullable String newError) {
@@ -33,7 +34,8 @@ public record ClusterStatus(List<Member> nodes, long maxOutageMs) {
                     group.nodes().stream()
                         .map(
                             name ->
-                                new Member(name, NodeRole.SITE, group.site(), null, null, null, null)));
+                                new Member(
+                                    name, NodeRole.SITE, group.site(), null, null, null, null)));
     Stream<Member> centralNodes =
         topology.shards().stream()
             .flatMap(
@@ -41,7 +43,14 @@ public record ClusterStatus(List<Member> nodes, long maxOutageMs) {
                     shard.replicas().stream()
                         .map(
                             name ->
-                                new Member(name, NodeRole.CENTRAL, null, shard.id(), findZone(topology, name), null, null)));
+                                new Member(
+                                    name,
+                                    NodeRole.CENTRAL,
+                                    null,
+                                    shard.id(),
+                                    findZone(topology, name),
+                                    null,
+                                    null)));
     return new ClusterStatus(
         Stream.concat(siteNodes, centralNodes).toList(),
         topology.settings().getMillis(LogSettings.MAX_OUTAGE));

@@ -1,8 +1,4 @@
 package com.caravel.adrollup.server.metadata;
-import java.util.stream.Collectors;
-
-import java.util.TreeMap;
-
 
 import com.caravel.adrollup.backup.DocumentCopies;
 import com.caravel.adrollup.backup.DocumentRecovery;
@@ -43,8 +39,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
 
 /** Adds the metadata log and the advertiser catalog to central nodes. */
 public final class MetadataFeature implements Feature {
@@ -107,7 +105,14 @@ public final class MetadataFeature implements Feature {
         "adrollup_metadata_bytes", "Size of the metadata log's segments.", status.sizeBytes());
     environment.topology().getCentralNodes().stream()
         .collect(Collectors.groupingBy(NodeSpec::zone, TreeMap::new, Collectors.counting()))
-        .forEach((zone, count) -> sink.addGauge("adrollup_zone_nodes", "Central nodes that the topology has in each zone.", count, "zone", zone));
+        .forEach(
+            (zone, count) ->
+                sink.addGauge(
+                    "adrollup_zone_nodes",
+                    "Central nodes that the topology has in each zone.",
+                    count,
+                    "zone",
+                    zone));
     NodeSpec node = environment.topology().findNode(environment.nodeName());
     sink.addFlag(
         "adrollup_zone_info",
@@ -177,7 +182,8 @@ public final class MetadataFeature implements Feature {
 
   private static void sendEntries(Exchange exchange, AdvertiserCatalog catalog)
       throws IOException, InterruptedException {
-    AdvertiserCatalog.Listing listing = catalog.openListing(exchange.getPrincipal()::canReadAdvertiser);
+    AdvertiserCatalog.Listing listing =
+        catalog.openListing(exchange.getPrincipal()::canReadAdvertiser);
     exchange.sendStream(
         200,
         JSON_TYPE,
@@ -187,7 +193,7 @@ public final class MetadataFeature implements Feature {
           generator.writeStartObject();
           generator.writeArrayFieldStart("advertisers");
           for (int index = 0; index < listing.getEntryCount(); index++) {
- generator.writeObject(listing.readNamedEntry(index));
+            generator.writeObject(listing.readNamedEntry(index));
           }
           generator.writeEndArray();
           generator.writeEndObject();

@@ -265,7 +265,8 @@ class CatalogTest {
               cluster
                   .getContext("central-3")
                   .getComponent(AdvertiserCatalog.class)
-                  .openCommittedListing().getEntries())
+                  .openCommittedListing()
+                  .getEntries())
           .hasSize(31);
       assertThat(List.of(uploads.getFirst().call(), uploads.getLast().call()))
           .containsExactlyInAnyOrder("200", "409 currency_changed");
@@ -285,12 +286,19 @@ class CatalogTest {
   @Test
   void listingHasNoPartOfALaterUpload(@TempDir Path root) throws Exception {
     try (TestCluster cluster = startCatalogNodes(root)) {
-      String upload = "{\"advertisers\": [{\"id\":1,\"name\":\"%1$s\"},{\"id\":2,\"name\":\"%1$s%2$s\"}]}";
+      String upload =
+          "{\"advertisers\": [{\"id\":1,\"name\":\"%1$s\"},{\"id\":2,\"name\":\"%1$s%2$s\"}]}";
       String suffix = "x".repeat(150);
-      assertThat(uploadCatalog(cluster, upload.formatted("old", suffix)).statusCode()).isEqualTo(200);
-      AdvertiserCatalog.Listing listing = cluster.getContext("central-1").getComponent(AdvertiserCatalog.class).openListing(_ -> true);
+      assertThat(uploadCatalog(cluster, upload.formatted("old", suffix)).statusCode())
+          .isEqualTo(200);
+      AdvertiserCatalog.Listing listing =
+          cluster
+              .getContext("central-1")
+              .getComponent(AdvertiserCatalog.class)
+              .openListing(_ -> true);
 
-      assertThat(uploadCatalog(cluster, upload.formatted("new", suffix)).statusCode()).isEqualTo(200);
+      assertThat(uploadCatalog(cluster, upload.formatted("new", suffix)).statusCode())
+          .isEqualTo(200);
 
       assertThat(listing.readNamedEntry(0).name()).isEqualTo("old");
       assertThat(listing.readNamedEntry(1).name()).isEqualTo("old" + suffix);

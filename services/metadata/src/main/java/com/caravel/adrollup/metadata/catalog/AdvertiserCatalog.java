@@ -1,6 +1,4 @@
 package com.caravel.adrollup.metadata.catalog;
-import java.util.Optional;
-
 
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentSnapshot;
@@ -23,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -63,7 +62,8 @@ public final class AdvertiserCatalog {
     private final DocumentSnapshot snapshot;
     private final List<Summary> summaries = new ArrayList<>();
 
-    private Listing(DocumentSnapshot snapshot, Predicate<Long> isVisible) throws IOException, InterruptedException {
+    private Listing(DocumentSnapshot snapshot, Predicate<Long> isVisible)
+        throws IOException, InterruptedException {
       this.snapshot = snapshot;
       for (DocumentId revision : snapshot.listIds(DOCUMENT_KIND)) {
         if (isVisible.test(Long.parseLong(revision.name()))) {
@@ -90,7 +90,9 @@ public final class AdvertiserCatalog {
     public Map<Long, FormerCurrencies> readFormerCurrencies() throws IOException {
       Map<Long, FormerCurrencies> formerByAdvertiser = new HashMap<>();
       for (DocumentId id : snapshot.listIds(FormerCurrencies.DOCUMENT_KIND)) {
-        formerByAdvertiser.put(Long.parseLong(id.name()), FormerCurrencies.decode(documents.readContent(snapshot, id)));
+        formerByAdvertiser.put(
+            Long.parseLong(id.name()),
+            FormerCurrencies.decode(documents.readContent(snapshot, id)));
       }
       return formerByAdvertiser;
     }
@@ -288,7 +290,10 @@ public final class AdvertiserCatalog {
   public void visitNames(long advertiser, Set<Dimension> dimensions, NameVisitor visitor)
       throws IOException, InterruptedException {
     DocumentId revision = findRevision(Long.toString(advertiser));
-    String name = dimensions.contains(Dimension.ADVERTISER) ? readName(readSummary(revision, null), null) : null;
+    String name =
+        dimensions.contains(Dimension.ADVERTISER)
+            ? readName(readSummary(revision, null), null)
+            : null;
     if (name != null) {
       visitor.visitName(Dimension.ADVERTISER, advertiser, name);
     }
@@ -399,23 +404,32 @@ public final class AdvertiserCatalog {
   /** Without a snapshot, it reads the successor of a revision that has been replaced. */
   private AdvertiserEntry parseSummary(DocumentId revision, @Nullable DocumentSnapshot snapshot)
       throws IOException, InterruptedException {
-    try (InputStream content = snapshot == null ? openRevision(revision) : documents.openContent(snapshot, revision)) {
+    try (InputStream content =
+        snapshot == null ? openRevision(revision) : documents.openContent(snapshot, revision)) {
       return EntryParser.parseSummary(content);
     }
   }
 
-  private @Nullable String readName(Summary summary, @Nullable DocumentSnapshot snapshot) throws IOException, InterruptedException {
-    return summary.hasLongName() ? parseSummary(summary.revision(), snapshot).name() : summary.shortName();
+  private @Nullable String readName(Summary summary, @Nullable DocumentSnapshot snapshot)
+      throws IOException, InterruptedException {
+    return summary.hasLongName()
+        ? parseSummary(summary.revision(), snapshot).name()
+        : summary.shortName();
   }
 
-  private Summary readSummary(DocumentId revision, @Nullable DocumentSnapshot snapshot) throws IOException, InterruptedException {
+  private Summary readSummary(DocumentId revision, @Nullable DocumentSnapshot snapshot)
+      throws IOException, InterruptedException {
     Summary summary = summariesById.get(revision.name());
     if (summary == null || !summary.revision().equals(revision)) {
       AdvertiserEntry entry = parseSummary(revision, snapshot);
       boolean hasLongName = entry.name() != null && entry.name().length() > MAX_CACHED_NAME_LENGTH;
-      summary = new Summary(revision, entry.replaceNames(null), hasLongName ? null : entry.name(), hasLongName);
+      summary =
+          new Summary(
+              revision, entry.replaceNames(null), hasLongName ? null : entry.name(), hasLongName);
       // Otherwise the content may be that of the successor.
-      if (documents.findStoredRevision(DOCUMENT_KIND, revision.name()).equals(Optional.of(revision))) {
+      if (documents
+          .findStoredRevision(DOCUMENT_KIND, revision.name())
+          .equals(Optional.of(revision))) {
         summariesById.put(revision.name(), summary);
       }
     }

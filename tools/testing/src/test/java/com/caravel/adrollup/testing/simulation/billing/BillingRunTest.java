@@ -1,38 +1,23 @@
 package com.caravel.adrollup.testing.simulation.billing;
-import com.caravel.adrollup.billing.DeletionMonitor;
-
-import com.caravel.adrollup.model.topology.NodeRole;
-
-import com.caravel.adrollup.replica.ReplicaSettings;
-
-import com.caravel.adrollup.store.StoreSettings;
-
-import com.caravel.adrollup.log.LogSettings;
-
-import com.caravel.adrollup.control.change.RaiseRetentionFloors;
-
-import com.caravel.adrollup.testing.simulation.topology.SimulatedOperator;
-
-import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
-
-import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
-
-import com.caravel.adrollup.model.settings.RetentionState;
-
-import com.caravel.adrollup.model.settings.RetentionSettings;
-
-import com.caravel.adrollup.model.settings.Settings;
-
-import com.caravel.adrollup.simulation.Simulation;
-
-import com.caravel.adrollup.model.topology.Topology;
-
-import java.util.Map;
-
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.billing.DeletionMonitor;
+import com.caravel.adrollup.control.change.RaiseRetentionFloors;
+import com.caravel.adrollup.log.LogSettings;
+import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.RetentionState;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.replica.ReplicaSettings;
+import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.StoreSettings;
+import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
+import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
+import com.caravel.adrollup.testing.simulation.topology.SimulatedOperator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -61,9 +46,14 @@ class BillingRunTest {
     SimulatedCluster cluster = client.run.getCluster();
     BillingOperator operator = new BillingOperator(client, false);
     Topology topology = cluster.getTopology();
-    Topology fenced = topology.withSettings(RetentionState.applyTransition(topology.settings(), state -> state.fencePurge(1)));
+    Topology fenced =
+        topology.withSettings(
+            RetentionState.applyTransition(topology.settings(), state -> state.fencePurge(1)));
     SimulatedNode node = cluster.getNodes(NodeRole.CENTRAL).getFirst();
-    var _ = client.repeatRequest("the fence is published", () -> operator.publishTopology(node, fenced).thenApply(_ -> true));
+    var _ =
+        client.repeatRequest(
+            "the fence is published",
+            () -> operator.publishTopology(node, fenced).thenApply(_ -> true));
     node.getMachine().kill();
 
     cluster.getSimulation().runFor(DeletionMonitor.LEASE_MS - 1_000);
@@ -71,14 +61,20 @@ class BillingRunTest {
     cluster.getSimulation().runFor(15_000);
 
     assertThat(cluster.getNodes(NodeRole.SITE))
-        .allMatch(site -> RetentionSettings.getRejectedAdvertisers(site.getEnvironment().settings()).isEmpty());
+        .allMatch(
+            site ->
+                RetentionSettings.getRejectedAdvertisers(site.getEnvironment().settings())
+                    .isEmpty());
   }
 
   /** A cut-off replica returns after its peers have dropped a day's raw rows and rollups. */
   @Test
   void laggingReplicaTakesNoCoverageWithoutTheRowsOfAnExpiredDay() {
     BillingClient client =
-        new BillingClient(1, createTopology(Map.of(
+        new BillingClient(
+            1,
+            createTopology(
+                Map.of(
                     LogSettings.RETENTION.key(), "0s",
                     LogSettings.SEGMENT_SIZE.key(), "1B",
                     StoreSettings.FLUSH_INTERVAL.key(), "1s",
@@ -109,6 +105,7 @@ class BillingRunTest {
   }
 
   private static Topology createTopology(Map<String, String> settings) {
-    return Simulation.createTopology(List.of("east"), 1, Settings.DEFAULTS.withAll(BillingClient.SETTINGS).withAll(settings));
+    return Simulation.createTopology(
+        List.of("east"), 1, Settings.DEFAULTS.withAll(BillingClient.SETTINGS).withAll(settings));
   }
 }
