@@ -137,7 +137,11 @@ record AuditCoordinator(
     candidates.addFirst(environment.nodeName());
     return candidates.stream()
         .distinct()
-        .limit(configuredCount > 0 ? configuredCount : Math.ceilDiv(shards.size(), SHARDS_PER_NODE))
+        .limit(
+            configuredCount > 0
+                ? configuredCount
+                : Math.ceilDiv(
+                    shards.size(), client.detector().isStatementWaiting() ? 1 : SHARDS_PER_NODE))
         .toList();
   }
 

@@ -131,11 +131,12 @@ final class AuditedReplicas {
   }
 
   /** Returns the sums by replica, without those that fail. */
-  Map<String, ReconcileProtocol.SumResponse> fetchFoldSums(List<Shard> shards, Coverage audited) {
+  Map<String, ReconcileProtocol.SumResponse> fetchFoldSums(
+      List<Shard> shards, ReconcileProtocol.SumRequest request) {
     return callReplicas(
         shards.stream().flatMap(shard -> shard.replicas().stream()).toList(),
         ReconcileProtocol.GET_FOLD_SUMS,
-        Message.of(new ReconcileProtocol.SumRequest(audited)));
+        Message.of(request));
   }
 
   private <Q, R> Map<String, R> callShard(

@@ -24,8 +24,24 @@ final class FoldSumHistory {
 
   private final List<Interval> intervals = new ArrayList<>();
 
+  /** The unaudited batches of the intervals that the sites have confirmed. */
+  private Coverage confirmed = Coverage.EMPTY;
+
+  /**
+   * Records that the sites agree with confirmedIntervals. Other replicas may have folded some of
+   * their batches later, so those are audited only with the next intervals.
+   */
+  void confirmIntervals(List<Interval> confirmedIntervals) {
+    for (Interval interval : confirmedIntervals) {
+      if (intervals.remove(interval)) {
+        confirmed = confirmed.union(interval.batches());
+      }
+    }
+  }
+
   /** Adds latest, and returns the intervals that are cheaper to sum than to look up. */
-  List<Interval> addInterval(Interval latest, Coverage audited) {
+  ReconcileProtocol.SumResponse addInterval(Interval latest, Coverage audited) {
+    confirmed = confirmed.difference(audited);
     if (intervals.size() < MAX_INTERVAL_COUNT) {
       intervals.add(latest);
     } else {
@@ -40,6 +56,6 @@ final class FoldSumHistory {
         interval ->
             LOOKUP_COST_RATIO * interval.batches().difference(audited).getBatchCount()
                 <= interval.batches().getBatchCount());
-    return List.copyOf(intervals);
+    return new ReconcileProtocol.SumResponse(List.copyOf(intervals), confirmed);
   }
 }

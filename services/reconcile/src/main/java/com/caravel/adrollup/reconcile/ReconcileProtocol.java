@@ -67,10 +67,12 @@ final class ReconcileProtocol {
   /** Refused until the replica contains requiredCoverage. */
   record CoveredRequest(Coverage requiredCoverage) {}
 
-  /** The replica may forget its sums of the audited batches. */
-  record SumRequest(Coverage audited) {}
+  /** Refused until the replica contains requiredCoverage. It may forget the audited batches. */
+  record SumRequest(Coverage requiredCoverage, Coverage audited) {}
 
-  record SumResponse(List<FoldSumHistory.Interval> intervals) {}
+  record SumResponse(List<FoldSumHistory.Interval> intervals, Coverage confirmed) {}
+
+  record Confirmation(List<FoldSumHistory.Interval> intervals) {}
 
   static final Endpoint<PassRequest, TaskStatus> PASS =
       new Endpoint<>("reconcile.pass", PassRequest.class, TaskStatus.class, Access.CENTRAL);
@@ -81,6 +83,9 @@ final class ReconcileProtocol {
   static final Endpoint<DigestRequest, Digests> DIGESTS =
       new Endpoint<>("reconcile.digests", DigestRequest.class, Digests.class, Access.CENTRAL);
 
+  static final Endpoint<Confirmation, Empty> CONFIRM_FOLD_SUMS =
+      new Endpoint<>(
+          "reconcile.confirm_fold_sums", Confirmation.class, Empty.class, Access.CENTRAL);
   static final Endpoint<SumRequest, SumResponse> GET_FOLD_SUMS =
       new Endpoint<>("reconcile.fold_sums", SumRequest.class, SumResponse.class, Access.CENTRAL);
 

@@ -19,7 +19,7 @@ public final class ReconcileSettings {
       Setting.ofInt(
           "reconcile_audit_nodes",
           0,
-          "Number of central nodes that share the log audit; 0 means one for every four shards.");
+          "Number of central nodes that share the log audit; 0 means one for every four shards, or for each while a statement waits.");
 
   public static final Setting<Duration> OPEN_VOID_INTERVAL =
       Setting.ofDuration(

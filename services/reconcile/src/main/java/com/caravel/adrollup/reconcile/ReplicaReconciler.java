@@ -11,6 +11,7 @@ import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.replica.ReplicaStatus;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Handler;
@@ -78,8 +79,13 @@ final class ReplicaReconciler implements AutoCloseable {
         ReconcileProtocol.AUDIT,
         (_, request) ->
             audits.pollTask(request.body().taskId(), state -> runAudit(request.body(), state)));
+    registerHandler(ReconcileProtocol.GET_FOLD_SUMS, (_, request) -> listFoldSums(request.body()));
     registerHandler(
-        ReconcileProtocol.GET_FOLD_SUMS, (_, request) -> listFoldSums(request.body().audited()));
+        ReconcileProtocol.CONFIRM_FOLD_SUMS,
+        (_, request) -> {
+          foldSums.confirmIntervals(request.body().intervals());
+          return CompletableFuture.completedFuture(Empty.MESSAGE);
+        });
     registerHandler(ReconcileProtocol.UNION, (_, request) -> uniteBatch(request));
     registerHandler(
         ReconcileProtocol.FIND_ABSENT,
@@ -154,9 +160,11 @@ final class ReplicaReconciler implements AutoCloseable {
             });
   }
 
-  private CompletableFuture<Message<ReconcileProtocol.SumResponse>> listFoldSums(Coverage audited) {
-    // A replica that is catching up has few of the pending batches.
-    replica.pinSnapshot().close();
+  private CompletableFuture<Message<ReconcileProtocol.SumResponse>> listFoldSums(
+      ReconcileProtocol.SumRequest request) {
+    try (StoreSnapshot snapshot = replica.pinSnapshot()) {
+      ReconcileProtocol.checkCoverage(snapshot.getCoverage(), request.requiredCoverage());
+    }
     ReplicaStatus status = replica.getStatus();
     boolean repaired =
         status.repair() != null || status.completedRepairCount() != summedRepairCount;
@@ -167,10 +175,9 @@ final class ReplicaReconciler implements AutoCloseable {
         .thenApplyAsync(
             sum ->
                 Message.of(
-                    new ReconcileProtocol.SumResponse(
-                        foldSums.addInterval(
-                            new FoldSumHistory.Interval(sum.batches(), sum.sum(), repaired),
-                            audited))),
+                    foldSums.addInterval(
+                        new FoldSumHistory.Interval(sum.batches(), sum.sum(), repaired),
+                        request.audited())),
             environment.loop());
   }
 

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -63,25 +62,19 @@ final class SumAudit {
   /** Adds the accepted part of batches, and its number of events to state. */
   void auditBatches(Coverage batches, Coverage audited, TaskState state)
       throws InterruptedException {
-    Map<String, List<FoldSumHistory.Interval>> intervalsByReplica = new TreeMap<>();
-    new AuditedReplicas(client, state)
-        .fetchFoldSums(shards, audited)
-        .forEach(
-            (replica, response) ->
-                intervalsByReplica.put(
-                    replica,
-                    response.intervals().stream()
-                        .filter(interval -> !interval.batches().intersection(batches).isEmpty())
-                        .toList()));
+    Map<String, ReconcileProtocol.SumResponse> responsesByReplica =
+        new AuditedReplicas(client, state)
+            .fetchFoldSums(shards, new ReconcileProtocol.SumRequest(batches, audited));
     List<Coverage> folded =
-        intervalsByReplica.values().stream()
-            .flatMap(List::stream)
+        responsesByReplica.values().stream()
+            .flatMap(response -> response.intervals().stream())
             .map(FoldSumHistory.Interval::batches)
+            .filter(interval -> !interval.intersection(batches).isEmpty())
             .toList();
     Coverage summed = fetchSiteSums(folded, batches);
     Coverage accepted = batches;
     for (int index = 0; index < shards.size(); index++) {
-      accepted = accepted.intersection(selectConfirmed(index, intervalsByReplica, summed));
+      accepted = accepted.intersection(selectConfirmed(index, responsesByReplica, folded, summed));
     }
     state.addBatches(accepted);
     long eventCount = 0;
@@ -95,17 +88,25 @@ final class SumAudit {
   /** Returns the batches whose sums agree on two replicas of a shard, and differ on none. */
   private Coverage selectConfirmed(
       int shardIndex,
-      Map<String, List<FoldSumHistory.Interval>> intervalsByReplica,
+      Map<String, ReconcileProtocol.SumResponse> responsesByReplica,
+      List<Coverage> requested,
       Coverage summed) {
     Coverage confirmedOnce = Coverage.EMPTY;
     Coverage confirmedTwice = Coverage.EMPTY;
     Coverage disputed = Coverage.EMPTY;
     for (String replica : shards.get(shardIndex).replicas()) {
-      Coverage confirmed = Coverage.EMPTY;
-      for (FoldSumHistory.Interval interval : intervalsByReplica.getOrDefault(replica, List.of())) {
-        if (!summed.containsAll(interval.batches())) {
+      ReconcileProtocol.SumResponse response = responsesByReplica.get(replica);
+      if (response == null) {
+        continue;
+      }
+      Coverage confirmed = response.confirmed();
+      List<FoldSumHistory.Interval> matching = new ArrayList<>();
+      for (FoldSumHistory.Interval interval : response.intervals()) {
+        if (!requested.contains(interval.batches()) || !summed.containsAll(interval.batches())) {
           continue;
-        } else if (computeSiteSum(interval.batches(), shardIndex) == interval.sum()) {
+        }
+        if (computeSiteSum(interval.batches(), shardIndex) == interval.sum()) {
+          matching.add(interval);
           confirmed = confirmed.union(interval.batches());
         } else if (!interval.repaired()) {
           LOGGER.info(
@@ -113,6 +114,16 @@ final class SumAudit {
           disputed = disputed.union(interval.batches());
         }
       }
+      // If this call is lost, the next audit sums the intervals again or looks up their rest.
+      var _ =
+          environment
+              .rpc()
+              .call(
+                  replica,
+                  Lane.CONTROL,
+                  ReconcileProtocol.CONFIRM_FOLD_SUMS,
+                  Message.of(new ReconcileProtocol.Confirmation(matching)),
+                  ReconcileProtocol.TIMEOUT_MS);
       confirmedTwice = confirmedTwice.union(confirmedOnce.intersection(confirmed));
       confirmedOnce = confirmedOnce.union(confirmed);
     }

@@ -12,7 +12,9 @@ import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.ReplicaSettings;
 import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSettings;
+import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
 import com.caravel.adrollup.testing.simulation.topology.SimulatedOperator;
@@ -93,6 +95,16 @@ class BillingRunTest {
     client.runUntil("the day has expired", expiry::isDone);
     cluster.getSimulation().runFor(20_000);
 
+    cluster.addTaskListener(
+        node -> {
+          ShardStore store = node.getStore();
+          if (store != null
+              && store.getCoverage().containsAll(client.run.getHistory().getSavedCoverage())) {
+            try (StoreSnapshot snapshot = store.pinSnapshot()) {
+              assertThat(snapshot.getRetention().rawFloorMs()).isEqualTo(BillingClient.FLOOR_MS);
+            }
+          }
+        });
     cluster.getSimulation().getNetwork().unblockAll();
 
     client.run.awaitConvergence();

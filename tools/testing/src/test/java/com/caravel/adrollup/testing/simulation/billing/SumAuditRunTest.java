@@ -23,7 +23,8 @@ class SumAuditRunTest {
   enum Disturbance {
     CONCURRENT_RUNS,
     COORDINATOR_KILLED,
-    EMPTY_DISK
+    EMPTY_DISK,
+    CONTINUOUS_INGEST
   }
 
   @ParameterizedTest
@@ -67,6 +68,16 @@ class SumAuditRunTest {
             () -> requests.stream().anyMatch(text -> text.contains("reconcile.sum_batches")),
             10_000);
         nodes.getFirst().getMachine().kill();
+      }
+      case CONTINUOUS_INGEST -> {
+        for (int tick = 0; tick < 1_500; tick++) {
+          if (tick % 500 == 0) {
+            startRun(client, nodes.getFirst());
+          }
+          client.sendBatch(client.model.drawBatch());
+          simulation.runFor(20);
+        }
+        simulation.runFor(5_000);
       }
       case EMPTY_DISK -> {
         nodes.getFirst().markDamaged();
