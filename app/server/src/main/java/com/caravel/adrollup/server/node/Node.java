@@ -1,4 +1,6 @@
 package com.caravel.adrollup.server.node;
+import com.caravel.adrollup.transport.Futures;
+
 
 import com.caravel.adrollup.backup.ClusterStorage;
 import com.caravel.adrollup.backup.UpgradeBackups;
@@ -66,7 +68,14 @@ public final class Node implements AutoCloseable {
       InetSocketAddress httpAddress = config.resolveHttpAddress();
       InetSocketAddress rpcAddress = config.resolveRpcAddress();
       SslContext httpTls = TlsContexts.createHttpContext(config.httpTls());
-      NodeContext context = createContext(config, resources, haltAction);
+      NodeContext context = createContext(config, resources, cause -> {
+  // The event loop outlives the store, so a timer can still find that closed.
+  if (resources.isClosing() && Futures.unwrap(cause) instanceof IllegalStateException) {
+    LOGGER.info("A task ran during the shutdown of node={}: {}", config.name(), cause.toString());
+  } else {
+    haltAction.accept(cause);
+  }
+});
       installFeatures(context, features);
       NettyNetwork network = context.getComponent(NettyNetwork.class);
       if (context.getRole() == NodeRole.SITE) {

@@ -13,6 +13,12 @@ final class Resources implements AutoCloseable {
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
+  private volatile boolean closing;
+
+  boolean isClosing() {
+    return closing;
+  }
+
   synchronized <T extends AutoCloseable> T add(T resource) {
     resources.push(resource);
     return resource;
@@ -20,6 +26,7 @@ final class Resources implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+ closing = true;
     while (!resources.isEmpty()) {
       AutoCloseable resource = resources.pop();
       try {

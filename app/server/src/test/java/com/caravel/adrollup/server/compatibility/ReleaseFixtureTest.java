@@ -1,4 +1,6 @@
 package com.caravel.adrollup.server.compatibility;
+import com.caravel.adrollup.reconcile.ReconcileSettings;
+
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -125,6 +127,8 @@ class ReleaseFixtureTest {
   @ValueSource(strings = {"0.2.0", "0.3.0"})
   void opensSealedDaysAndKeepsTheOpenVoid(String release) throws Exception {
     openFixture(release);
+    // The void of 0.3.0 is automatic, so a slow run would find the late event voided already.
+    new ClusterInitializer(directory).updateSettings(Map.of(ReconcileSettings.OPEN_VOID_INTERVAL.key(), "1h"));
     fixture.startNodes(NodeRole.CENTRAL);
     for (NodeSpec node : directory.readTopology().getCentralNodes()) {
       TestCluster.waitUntil(() -> getReplicaStatus(node.name()).sealing().sealedDayCount() >= 2);
