@@ -209,7 +209,7 @@ final class BacklogLane {
    */
   private void updateTrailingReaders() {
     Set<String> slowerNodes = findSlowerReaders();
-    Coverage otherDemand = uniteMissing(selectReaders(node -> !slowerNodes.contains(node)));
+    Coverage otherDemand = mergeMissing(selectReaders(node -> !slowerNodes.contains(node)));
     Map<String, Long> timesMs = new HashMap<>();
     for (String node : slowerNodes) {
       Long timeMs = trailingTimesMsByNode.get(node);
@@ -247,7 +247,7 @@ final class BacklogLane {
         .map(Map.Entry::getValue);
   }
 
-  private static Coverage uniteMissing(Stream<Reader> readers) {
+  private static Coverage mergeMissing(Stream<Reader> readers) {
     return readers.map(reader -> reader.missing).reduce(Coverage.EMPTY, Coverage::union);
   }
 
@@ -283,7 +283,7 @@ final class BacklogLane {
     if (!reader.response.isDone()) {
       List<BatchRun> runs = reader.delivery.getRuns();
       // The chunks at workers must stay until the reader has read them there.
-      reader.missing = reader.missing.difference(BatchRun.uniteAll(runs.stream()));
+      reader.missing = reader.missing.difference(BatchRun.unionAll(runs.stream()));
       reader.response.complete(
           new Message<>(
               new BacklogResponse(
@@ -296,7 +296,7 @@ final class BacklogLane {
     return missing.isEmpty() || context.poller().getInventories().isEmpty()
         ? Coverage.EMPTY
         : missing
-            .difference(context.poller().uniteInventories(Inventory::stored))
+            .difference(context.poller().unionInventories(Inventory::stored))
             .difference(context.index().getCoverage());
   }
 
@@ -349,7 +349,7 @@ final class BacklogLane {
     void fetchMissing(long targetBytes, long windowBytes) {
       List<Reader> readers =
           selectReaders(node -> isTrailing(node) == equals(trailingCache)).toList();
-      Coverage demand = uniteMissing(readers.stream());
+      Coverage demand = mergeMissing(readers.stream());
       evictChunks(demand, targetBytes);
       if (cachedBytes <= targetBytes && context.getNowMs() < prefetchExpiryMs) {
         // No chunk that a reader lacks is evicted, so the cache needs room for all that arrive.

@@ -18,7 +18,7 @@ public record BatchRun(StreamId stream, OffsetRange range) {
   }
 
   /** Returns the union of runs. */
-  public static Coverage uniteAll(Stream<BatchRun> runs) {
+  public static Coverage unionAll(Stream<BatchRun> runs) {
     return Coverage.of(
         runs.collect(
             Collectors.groupingBy(

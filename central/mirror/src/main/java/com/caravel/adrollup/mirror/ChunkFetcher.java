@@ -109,7 +109,7 @@ final class ChunkFetcher {
     remaining =
         remaining
             .difference(getOutstanding())
-            .intersection(context.poller().uniteInventories(Inventory::stored));
+            .intersection(context.poller().unionInventories(Inventory::stored));
     int factor = context.workers().getActiveCount() > 0 ? WORKER_FACTOR : 1;
     int chunkBytes = Math.clamp(windowBytes / FETCHES_PER_WINDOW, 1, factor * MAX_CHUNK_BYTES);
     while (!remaining.isEmpty()
@@ -125,7 +125,7 @@ final class ChunkFetcher {
   }
 
   Coverage getOutstanding() {
-    return BatchRun.uniteAll(fetches.stream().map(Fetch::run));
+    return BatchRun.unionAll(fetches.stream().map(Fetch::run));
   }
 
   boolean isIdle() {

@@ -121,14 +121,14 @@ final class FreshLane implements ChunkFetcher.Listener {
   Coverage getPending(long sequence) {
     return getUnfetched()
         .union(
-            BatchRun.uniteAll(
+            BatchRun.unionAll(
                 entriesBySequence.tailMap(sequence, true).values().stream()
                     .map(entry -> entry.chunk().run())));
   }
 
   /** Returns the batches that this lane is fetching or about to fetch. */
   Coverage getUnfetched() {
-    return uniteIncrements()
+    return mergeIncrements()
         .union(fetcher.getOutstanding())
         .difference(context.index().getCoverage());
   }
@@ -181,7 +181,7 @@ final class FreshLane implements ChunkFetcher.Listener {
     } else if (!increments.isEmpty()) {
       // The fetched batches and their chunks together take half as much as the cache.
       fetcher.fetchBatches(
-          uniteIncrements(), (long) (capacityBytes / 2.0 / (1 + fetcher.getExpansion())));
+          mergeIncrements(), (long) (capacityBytes / 2.0 / (1 + fetcher.getExpansion())));
     }
   }
 
@@ -192,7 +192,7 @@ final class FreshLane implements ChunkFetcher.Listener {
         .sum();
   }
 
-  private Coverage uniteIncrements() {
+  private Coverage mergeIncrements() {
     return increments.stream().map(Increment::coverage).reduce(Coverage.EMPTY, Coverage::union);
   }
 

@@ -278,7 +278,7 @@ final class GroupMirror implements CacheShare.User {
     Checkpoint checkpoint = poller.getCheckpoint();
     known =
         poller
-            .uniteInventories(Inventory::getCoverage)
+            .unionInventories(Inventory::getCoverage)
             .union(checkpoint == null ? Coverage.EMPTY : checkpoint.coverage());
     if (!known.equals(previouslyKnown)) {
       recordActivity();
@@ -368,7 +368,7 @@ final class GroupMirror implements CacheShare.User {
     Coverage unsupported = context.index().getUnsupported();
     if (!unsupported.isEmpty()
         && !poller
-            .uniteInventories(Inventory::released)
+            .unionInventories(Inventory::released)
             .union(context.environment().topology().getLostCoverage())
             .containsAll(unsupported)) {
       return "one of the batches %s has the format of a later release; upgrade %s"

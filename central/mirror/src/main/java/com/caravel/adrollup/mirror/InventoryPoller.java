@@ -112,7 +112,7 @@ final class InventoryPoller {
   }
 
   /** Returns the union of one part of the current inventories. */
-  Coverage uniteInventories(Function<Inventory, Coverage> part) {
+  Coverage unionInventories(Function<Inventory, Coverage> part) {
     return getInventories().values().stream().map(part).reduce(Coverage.EMPTY, Coverage::union);
   }
 

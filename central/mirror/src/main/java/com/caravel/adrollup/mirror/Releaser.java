@@ -64,7 +64,7 @@ final class Releaser {
     Coverage candidates =
         context
             .poller()
-            .uniteInventories(inventory -> inventory.stored().difference(inventory.released()));
+            .unionInventories(inventory -> inventory.stored().difference(inventory.released()));
     // A blocked releaser continues, to detect that the replicas are reachable again.
     if (candidates.isEmpty() && !blocked) {
       return;

@@ -14,7 +14,7 @@ public record RemoteParts(String workerName, long sessionId, Coverage batches, l
     return parts.stream().mapToLong(RemoteParts::byteCount).sum();
   }
 
-  public static Coverage uniteAll(List<RemoteParts> parts) {
+  public static Coverage unionAll(List<RemoteParts> parts) {
     return parts.stream().map(RemoteParts::batches).reduce(Coverage.EMPTY, Coverage::union);
   }
 }

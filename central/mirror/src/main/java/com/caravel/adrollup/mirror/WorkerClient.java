@@ -97,7 +97,7 @@ final class WorkerClient {
       return;
     }
     polling = true;
-    Coverage retained = cached.union(BatchRun.uniteAll(loads.stream().map(ChunkLoader.Load::run)));
+    Coverage retained = cached.union(BatchRun.unionAll(loads.stream().map(ChunkLoader.Load::run)));
     var _ =
         environment
             .rpc()

@@ -15,7 +15,7 @@ class CoverageDeltaTest {
     Simulation simulation = new Simulation(1);
     var encoder = new CoverageDelta.Encoder(simulation.getMachine("central-1").start());
     Coverage sealed =
-        BatchRun.uniteAll(
+        BatchRun.unionAll(
             LongStream.range(0, 500)
                 .mapToObj(
                     incarnation ->

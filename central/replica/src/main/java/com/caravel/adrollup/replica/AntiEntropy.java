@@ -60,7 +60,7 @@ final class AntiEntropy {
   private record Retrying(long startTimeMs) implements State {}
 
   /** The replica has been ready since its last repair, and has no staged files. */
-  private record Settled() implements State {}
+  private record Synchronized() implements State {}
 
   private record Running(Repair repair, Purpose purpose) implements State {}
 
@@ -120,7 +120,7 @@ final class AntiEntropy {
     return switch (state) {
       case Starting _, Retrying _ -> false;
       case Running running when running.purpose() == Purpose.WHOLE_STORE -> false;
-      case Running _, Waiting _, Settled _ -> !requiresFiles();
+      case Running _, Waiting _, Synchronized _ -> !requiresFiles();
     };
   }
 
@@ -153,7 +153,7 @@ final class AntiEntropy {
       state = new Waiting(context.getNowMs());
     } else if (state instanceof Waiting && catchUp.isReady() && method != Method.FILES_ONLY) {
       context.store().deleteStagedFiles();
-      state = new Settled();
+      state = new Synchronized();
     }
     if (method == Method.FILES_ONLY && context.holdsRetentionBarrier()) {
       method = Method.ANY;

@@ -74,7 +74,7 @@ final class CatchUp {
             .noneMatch(
                 peer ->
                     peer.isDamaged()
-                        && context.getSettledCoverage().containsAll(getAnswerTarget(peer)))) {
+                        && context.getFoldedOrLostCoverage().containsAll(getAnswerTarget(peer)))) {
       return;
     }
     recordFirstAnswer();
@@ -128,13 +128,13 @@ final class CatchUp {
     if (!peersAhead.isEmpty()) {
       return "catching up with " + String.join(" and ", peersAhead);
     }
-    String silentPeers =
+    String unresponsivePeers =
         peers.stream()
             .filter(peer -> !peer.isAttempted() || !peer.isIntact())
             .map(PeerMonitor::getNodeName)
             .collect(Collectors.joining(", "));
     return "waiting for an answer from "
-        + silentPeers
+        + unresponsivePeers
         + (phase == Phase.ANSWERING ? ", or for a current checkpoint of every site" : "");
   }
 
@@ -164,9 +164,9 @@ final class CatchUp {
   }
 
   private List<String> listPeersAhead(Function<PeerMonitor, Coverage> target) {
-    Coverage settled = context.getSettledCoverage();
+    Coverage foldedOrLost = context.getFoldedOrLostCoverage();
     return peers.stream()
-        .filter(peer -> peer.isIntact() && !settled.containsAll(target.apply(peer)))
+        .filter(peer -> peer.isIntact() && !foldedOrLost.containsAll(target.apply(peer)))
         .map(PeerMonitor::getNodeName)
         .toList();
   }

@@ -102,7 +102,7 @@ final class DayRebuild extends Repair {
         .thenCompose(
             union -> {
               CompletableFuture<Result> result =
-                  Futures.invokeSafely(() -> uniteRows(union))
+                  Futures.invokeSafely(() -> mergeRows(union))
                       .thenCompose(reports -> replaceDay(union, reports));
               return result
                   .handle((_, _) -> true)
@@ -118,7 +118,7 @@ final class DayRebuild extends Repair {
         .offload(WorkerPool.DISK, () -> deleteStore(context.environment().disk()));
   }
 
-  private CompletableFuture<List<Report>> uniteRows(ShardStore union) {
+  private CompletableFuture<List<Report>> mergeRows(ShardStore union) {
     List<CompletableFuture<Report>> reports = new ArrayList<>();
     reports.add(context.store().flush().thenCompose(_ -> foldOwnRows(union)));
     sources.forEach(peer -> reports.add(foldPeerRows(peer, union)));

@@ -153,7 +153,7 @@ final class FoldQueue {
 
   /** Returns the batches that need not be requested: folded, queued, deferred or declared lost. */
   Coverage getReceived() {
-    return context.getSettledCoverage().union(queued).union(deferred);
+    return context.getFoldedOrLostCoverage().union(queued).union(deferred);
   }
 
   /**
@@ -181,14 +181,14 @@ final class FoldQueue {
   Coverage getUndecodable() {
     return undecodable.isEmpty()
         ? undecodable
-        : undecodable.difference(context.getSettledCoverage());
+        : undecodable.difference(context.getFoldedOrLostCoverage());
   }
 
   /** Returns the batches that are still missing because a later release wrote them. */
   Coverage getUnsupported() {
     return unsupported.isEmpty()
         ? unsupported
-        : unsupported.difference(context.getSettledCoverage());
+        : unsupported.difference(context.getFoldedOrLostCoverage());
   }
 
   /** Queues those batches of a mirror's or peer's response that are new. */

@@ -117,17 +117,17 @@ final class GroupSubscription {
   /** Suggests a loss only for absent batches, and only once every peer has denied having them. */
   private String describeUnavailable(Coverage unavailable, Coverage absent) {
     String nodeName = context.environment().nodeName();
-    List<String> silentPeers =
+    List<String> unresponsivePeers =
         peers.stream().filter(peer -> !peer.isReachable()).map(PeerMonitor::getNodeName).toList();
     if (absent.isEmpty()) {
       return "%s copies %d batches from a peer, because the site does not supply them"
           .formatted(nodeName, unavailable.getBatchCount());
     }
-    return silentPeers.isEmpty()
+    return unresponsivePeers.isEmpty()
         ? "none of the site nodes that answer, and no replica of shard %d, stores the batches %s"
             .formatted(context.shardId(), absent)
         : "%s lacks %d batches that the site does not supply, and waits for %s"
-            .formatted(nodeName, absent.getBatchCount(), String.join(" and ", silentPeers));
+            .formatted(nodeName, absent.getBatchCount(), String.join(" and ", unresponsivePeers));
   }
 
   private @Nullable String describeHold(long backlogBatchCount) {

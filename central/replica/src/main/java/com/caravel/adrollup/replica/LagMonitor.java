@@ -100,7 +100,7 @@ final class LagMonitor {
         statesByPeer.values().stream()
             .map(PeerMonitor.State::getOverdueCoverage)
             .reduce(Coverage.EMPTY, Coverage::union)
-            .difference(context.getSettledCoverage())
+            .difference(context.getFoldedOrLostCoverage())
             .getBatchCount();
     lagReason =
         statesByPeer.entrySet().stream()

@@ -24,11 +24,11 @@ final class MeasuredWatermarks {
     }
   }
 
-  /** Records that the batches of settled are folded. */
-  void recordCoverage(Coverage settled) {
+  /** Records that the batches of foldedOrLost are folded. */
+  void recordCoverage(Coverage foldedOrLost) {
     pendingByGroup.forEach(
         (group, pending) -> {
-          Long timeMs = pending.takeNewestContained(settled);
+          Long timeMs = pending.takeNewestContained(foldedOrLost);
           if (timeMs != null) {
             addWatermark(group, timeMs);
           }

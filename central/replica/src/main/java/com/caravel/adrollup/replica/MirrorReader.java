@@ -103,7 +103,7 @@ final class MirrorReader {
   }
 
   long countBacklogBatches() {
-    return known.difference(context.getSettledCoverage()).getBatchCount();
+    return known.difference(context.getFoldedOrLostCoverage()).getBatchCount();
   }
 
   @Nullable String getProblem() {

@@ -61,7 +61,7 @@ final class MirrorSelector {
   private String mirror = "";
   private String proposedMirror = "";
   private int confirmationCount;
-  private int silentCount;
+  private int unresponsiveCount;
   private long nextProbeMs;
   private long failureExpiryMs;
   private long lastConnectedMs;
@@ -108,7 +108,7 @@ final class MirrorSelector {
     }
     nextProbeMs = context.getNowMs() + context.scaleTimeoutMs(PROBE_INTERVAL_MS);
     int rank = candidates.indexOf(mirror);
-    int probeCount = Math.max(rank + 1, healthy && rank >= 0 ? 0 : LIVE_PROBE_COUNT + silentCount);
+    int probeCount = Math.max(rank + 1, healthy && rank >= 0 ? 0 : LIVE_PROBE_COUNT + unresponsiveCount);
     List<String> preferred =
         Stream.concat(candidates.stream().limit(probeCount), Stream.of(mirror)).distinct().toList();
     List<String> probed =
@@ -137,7 +137,7 @@ final class MirrorSelector {
   /** The nodes in probed after the first preferredCount are those of the search. */
   private void acceptProbes(
       List<String> probed, int preferredCount, List<Optional<ProbeResponse>> results) {
-    silentCount = Collections.frequency(results.subList(0, preferredCount), Optional.empty());
+    unresponsiveCount = Collections.frequency(results.subList(0, preferredCount), Optional.empty());
     results.stream()
         .flatMap(Optional::stream)
         .max(ACCESS_ORDER)

@@ -38,7 +38,7 @@ final class PartReader {
   }
 
   Coverage getOutstanding() {
-    return RemoteParts.uniteAll(outstanding);
+    return RemoteParts.unionAll(outstanding);
   }
 
   long getOutstandingBytes() {

@@ -63,7 +63,7 @@ record ReplicaContext(
   }
 
   /** Returns the batches that no watermark waits for: the folded ones and those declared lost. */
-  Coverage getSettledCoverage() {
+  Coverage getFoldedOrLostCoverage() {
     return store.getCoverage().union(environment.topology().getLostCoverage());
   }
 
@@ -74,7 +74,7 @@ record ReplicaContext(
 
   /** Returns whether the store has folded every event before the topology's retention floors. */
   boolean holdsRetentionBarrier() {
-    return getSettledCoverage().containsAll(getRetentionBarrier(environment.topology()));
+    return getFoldedOrLostCoverage().containsAll(getRetentionBarrier(environment.topology()));
   }
 
   /**

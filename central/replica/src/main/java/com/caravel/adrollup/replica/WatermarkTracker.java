@@ -183,12 +183,12 @@ final class WatermarkTracker {
     if (!context.store().isReadable()) {
       return;
     }
-    Coverage settled = context.getSettledCoverage();
-    measuredWatermarks.recordCoverage(settled);
+    Coverage foldedOrLost = context.getFoldedOrLostCoverage();
+    measuredWatermarks.recordCoverage(foldedOrLost);
     Map<String, Long> watermarksMs = new TreeMap<>();
     groups.forEach(
         (group, pending) -> {
-          Long timeMs = pending.takeNewestContained(settled);
+          Long timeMs = pending.takeNewestContained(foldedOrLost);
           if (timeMs != null) {
             watermarksMs.put(group, timeMs);
           }

@@ -20,14 +20,14 @@ record AdvertiserOverlaps(long advertiser, List<Count> counts) {
   /**
    * The last count of a valid statement's range by a release before 0.3.0.
    *
-   * @param isCeded whether statements of the other kind adjust the whole range
+   * @param isExcluded whether statements of the other kind adjust the whole range
    * @param timeMs the valid statements of those releases bill what was saved before this time
    * @param originalTimeMs the value of timeMs before a later release replaced one of them
    * @param cancelledAdjustments the replaced statement's adjustments of the range
    */
   record Count(
       Entry entry,
-      boolean isCeded,
+      boolean isExcluded,
       long timeMs,
       long originalTimeMs,
       List<StatementRow> cancelledAdjustments) {
@@ -55,8 +55,8 @@ record AdvertiserOverlaps(long advertiser, List<Count> counts) {
 
   /** Returns whether the chain of candidate bills new changes to its overlap with counterpart. */
   boolean adjustsOverlap(Count candidate, Count counterpart) {
-    return !candidate.isCeded()
-        && (counterpart.isCeded() || counts.indexOf(candidate) > counts.indexOf(counterpart));
+    return !candidate.isExcluded()
+        && (counterpart.isExcluded() || counts.indexOf(candidate) > counts.indexOf(counterpart));
   }
 
   /**
@@ -65,7 +65,7 @@ record AdvertiserOverlaps(long advertiser, List<Count> counts) {
    */
   List<ForeignChanges> listForeignChanges(String id) {
     Count count = findCount(id).orElse(null);
-    if (count == null || count.isCeded()) {
+    if (count == null || count.isExcluded()) {
       return List.of();
     }
     List<ForeignChanges> changes = new ArrayList<>();
@@ -103,7 +103,7 @@ record AdvertiserOverlaps(long advertiser, List<Count> counts) {
   @Nullable StatementRow findCommonAdjustment(
       Map<String, List<StatementRow>> cancelledById, Map<String, List<StatementRow>> validById) {
     for (Count count : counts) {
-      if (count.isCeded()) {
+      if (count.isExcluded()) {
         continue;
       }
       Set<StatementRow> campaigns = new TreeSet<>(StatementRow.KEY_ORDER);

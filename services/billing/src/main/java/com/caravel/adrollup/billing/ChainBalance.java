@@ -114,7 +114,7 @@ final class ChainBalance {
       Stream<StatementRow> changes =
           period.unbilled().listRows().stream()
               .filter(row -> !period.counted().isEmptyFor(row.advertiser()))
-              .filter(row -> !chain.isCeded(period.index(), row.advertiser()));
+              .filter(row -> !chain.isExcluded(period.index(), row.advertiser()));
       adjustments.addAll(
           0,
           Stream.concat(changes, expiredStartChanges.get(period.index()).stream())

@@ -184,7 +184,7 @@ record ChainOwnership(List<Entry> ownEntries, List<Entry> sharedEntries) {
    * @param remaining those of overlapping that no later release has replaced. A replacement cedes
    *     no further statement, because that statement's chain may have billed adjustments since.
    */
-  static Set<String> findCededStatements(List<Entry> overlapping, List<Entry> remaining) {
+  static Set<String> findExcludedStatements(List<Entry> overlapping, List<Entry> remaining) {
     List<Entry> adjusting = new ArrayList<>(sortNonEmpty(overlapping.stream()));
     for (Entry entry : overlapping) {
       if (isCoveredByOtherKind(entry, adjusting)) {
@@ -192,13 +192,13 @@ record ChainOwnership(List<Entry> ownEntries, List<Entry> sharedEntries) {
       }
     }
     adjusting.retainAll(remaining);
-    Set<String> cededIds = new HashSet<>();
+    Set<String> excludedIds = new HashSet<>();
     for (Entry entry : remaining) {
       if (!adjusting.contains(entry) && isCoveredByOtherKind(entry, adjusting)) {
-        cededIds.add(entry.summary().id());
+        excludedIds.add(entry.summary().id());
       }
     }
-    return cededIds;
+    return excludedIds;
   }
 
   /** Returns false if the chain of own has moved on, and so can never bill the times it skipped. */

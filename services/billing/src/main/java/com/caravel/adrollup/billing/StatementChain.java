@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
  * Statements of which each names the one before it as previous, oldest first.
  *
  * @param lastId null if the chain is empty
- * @param cededAdvertisers for each statement, the advertisers whose range another chain adjusts
+ * @param excludedAdvertisers for each statement, the advertisers whose range another chain adjusts
  * @param foreignChanges for each statement, what another chain bills of its other ranges
  */
 record StatementChain(
     @Nullable String lastId,
     List<Statement> statements,
-    List<Set<Long>> cededAdvertisers,
+    List<Set<Long>> excludedAdvertisers,
     List<List<ForeignChanges>> foreignChanges) {
   StatementChain(@Nullable String lastId, List<Statement> statements) {
     this(
@@ -78,7 +78,7 @@ record StatementChain(
     List<BilledPeriod> adjusted = new ArrayList<>();
     for (BilledPeriod period : listPeriods()) {
       SortedMap<Long, TimeRange> ranges = new TreeMap<>(period.rangesByAdvertiser());
-      for (long advertiser : cededAdvertisers.get(adjusted.size())) {
+      for (long advertiser : excludedAdvertisers.get(adjusted.size())) {
         long toMs = period.getRange(advertiser).toMs();
         ranges.put(advertiser, new TimeRange(toMs, toMs));
       }
@@ -106,7 +106,7 @@ record StatementChain(
     Stream.concat(
             periods.stream().flatMap(period -> period.rangesByAdvertiser().keySet().stream()),
             Stream.concat(
-                Stream.ofNullable(ownAdvertiser), cededAdvertisers.stream().flatMap(Set::stream)))
+                Stream.ofNullable(ownAdvertiser), excludedAdvertisers.stream().flatMap(Set::stream)))
         .distinct()
         .forEach(
             id ->
@@ -114,7 +114,7 @@ record StatementChain(
                     id,
                     listCountedRanges(
                         periods.stream().map(period -> period.getRange(id)).toList(),
-                        index -> isCeded(index, id),
+                        index -> isExcluded(index, id),
                         floors)));
     List<TimeRange> defaultRanges =
         ownAdvertiser != null
@@ -156,8 +156,8 @@ record StatementChain(
   }
 
   /** Returns whether another chain adjusts the range of advertiser in the period at index. */
-  boolean isCeded(int index, long advertiser) {
-    return index < statements.size() && cededAdvertisers.get(index).contains(advertiser);
+  boolean isExcluded(int index, long advertiser) {
+    return index < statements.size() && excludedAdvertisers.get(index).contains(advertiser);
   }
 
   /** Returns whether no statement has yet divided the adjustments of format version 1. */
@@ -185,7 +185,7 @@ record StatementChain(
   }
 
   private static List<TimeRange> listCountedRanges(
-      List<TimeRange> ranges, IntPredicate isCeded, RetentionFloors floors) {
+      List<TimeRange> ranges, IntPredicate isExcluded, RetentionFloors floors) {
     List<TimeRange> counted = new ArrayList<>();
     // The preceding periods since the last readable bound.
     TimeRange pending = null;
@@ -195,7 +195,7 @@ record StatementChain(
         counted.add(empty);
         continue;
       }
-      boolean canMerge = !isCeded.test(counted.size());
+      boolean canMerge = !isExcluded.test(counted.size());
       TimeRange merged =
           canMerge && pending != null && pending.toMs() == range.fromMs()
               ? new TimeRange(pending.fromMs(), range.toMs())

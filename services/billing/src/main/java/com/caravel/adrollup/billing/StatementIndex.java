@@ -107,15 +107,15 @@ public final class StatementIndex {
       throw createLostPredecessorError(lostId);
     }
     List<Statement> statements = new ArrayList<>();
-    List<Set<Long>> cededAdvertisers = new ArrayList<>();
+    List<Set<Long>> excludedAdvertisers = new ArrayList<>();
     List<List<ForeignChanges>> foreignChanges = new ArrayList<>();
     for (String id = lastId; id != null; id = getSummary(id).period().previous()) {
       statements.add(store.readStatement(getSummary(id)));
-      cededAdvertisers.add(overlaps.listCededAdvertisers(id));
+      excludedAdvertisers.add(overlaps.listExcludedAdvertisers(id));
       foreignChanges.add(overlaps.listForeignChanges(id));
     }
     return new StatementChain(
-        lastId, statements.reversed(), cededAdvertisers.reversed(), foreignChanges.reversed());
+        lastId, statements.reversed(), excludedAdvertisers.reversed(), foreignChanges.reversed());
   }
 
   /**

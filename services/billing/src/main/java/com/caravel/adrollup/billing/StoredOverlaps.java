@@ -76,7 +76,7 @@ record StoredOverlaps(Map<Long, AdvertiserOverlaps> overlapsByAdvertiser) {
           original.sort(Comparator.comparing(entry -> entry.summary().id(), countOrder));
           List<Entry> remaining =
               original.stream().filter(entry -> !cancelled.contains(entry.summary())).toList();
-          Set<String> cededIds = ChainOwnership.findCededStatements(original, remaining);
+          Set<String> excludedIds = ChainOwnership.findExcludedStatements(original, remaining);
           List<AdvertiserOverlaps.Count> counts = new ArrayList<>();
           for (Entry entry : remaining) {
             String id = entry.summary().id();
@@ -87,7 +87,7 @@ record StoredOverlaps(Map<Long, AdvertiserOverlaps> overlapsByAdvertiser) {
             counts.add(
                 new AdvertiserOverlaps.Count(
                     entry,
-                    cededIds.contains(id),
+                    excludedIds.contains(id),
                     (cancelledAdjustments.isEmpty() ? originalTimeMsById : validTimeMsById)
                         .applyAsLong(id),
                     originalTimeMsById.applyAsLong(id),
@@ -99,9 +99,9 @@ record StoredOverlaps(Map<Long, AdvertiserOverlaps> overlapsByAdvertiser) {
   }
 
   /** Returns the advertisers whose whole range in the statement with id another chain adjusts. */
-  Set<Long> listCededAdvertisers(String id) {
+  Set<Long> listExcludedAdvertisers(String id) {
     return overlapsByAdvertiser.values().stream()
-        .filter(overlaps -> overlaps.findCount(id).filter(count -> count.isCeded()).isPresent())
+        .filter(overlaps -> overlaps.findCount(id).filter(count -> count.isExcluded()).isPresent())
         .map(AdvertiserOverlaps::advertiser)
         .collect(Collectors.toSet());
   }

@@ -77,7 +77,7 @@ public record ClusterObservation(
   }
 
   /** Returns the union of one part of the inventories of group. */
-  public Coverage uniteInventories(SiteGroup group, Function<SiteNode, Coverage> part) {
+  public Coverage unionInventories(SiteGroup group, Function<SiteNode, Coverage> part) {
     return group.nodes().stream()
         .flatMap(name -> Stream.ofNullable(siteNodes.get(name)))
         .map(part)
@@ -99,7 +99,7 @@ public record ClusterObservation(
             RETRY_AFTER_MS);
       }
       batches =
-          batches.union(uniteInventories(group, node -> node.stored().union(node.released())));
+          batches.union(unionInventories(group, node -> node.stored().union(node.released())));
     }
     return batches;
   }

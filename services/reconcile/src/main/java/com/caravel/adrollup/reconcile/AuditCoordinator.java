@@ -33,7 +33,7 @@ record AuditCoordinator(
    */
   void auditLogs(Coverage folded, boolean full) throws IOException, InterruptedException {
     Coverage selected = full ? folded : selectUnaudited(folded);
-    SiteLogs logs = new SiteLogs(environment, client.detector(), client.silenceTimeoutMs());
+    SiteLogs logs = new SiteLogs(environment, client.detector(), client.nodeTimeoutMs());
     if (full) {
       for (SiteGroup group : logs.findUnreachableGroups(_ -> true)) {
         run.addError(
@@ -155,7 +155,7 @@ record AuditCoordinator(
         client.runTask(
             nodeName,
             ReconcileProtocol.AUDIT,
-            new ReconcileProtocol.AuditRequest(taskId, slice, client.silenceTimeoutMs()),
+            new ReconcileProtocol.AuditRequest(taskId, slice, client.nodeTimeoutMs()),
             status -> run.recordAuditStatus(taskId, status));
     if (result.error() == null) {
       return result.batches();

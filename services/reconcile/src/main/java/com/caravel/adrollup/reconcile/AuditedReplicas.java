@@ -106,7 +106,7 @@ final class AuditedReplicas {
    * Folds events of the log batches in sources into the replicas, and reports each one that
    * changes.
    */
-  void uniteEvents(EventBatch events, Coverage sources) {
+  void mergeEvents(EventBatch events, Coverage sources) {
     for (Shard shard : client.environment().topology().getActiveShards()) {
       EventBatch part = BatchSplitter.selectRange(events, shard.range());
       if (part.getRowCount() > 0) {

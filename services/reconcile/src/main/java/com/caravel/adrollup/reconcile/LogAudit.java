@@ -30,7 +30,7 @@ final class LogAudit {
     environment = client.environment();
     this.assigned = assigned;
     this.state = state;
-    logs = new SiteLogs(environment, client.detector(), client.silenceTimeoutMs());
+    logs = new SiteLogs(environment, client.detector(), client.nodeTimeoutMs());
     replicas = new AuditedReplicas(client, state);
   }
 
@@ -63,7 +63,7 @@ final class LogAudit {
       Coverage unresolved =
           absentHashes.isEmpty()
               ? Coverage.EMPTY
-              : uniteAbsentEvents(window.findBatches(absentHashes), absentHashes);
+              : mergeAbsentEvents(window.findBatches(absentHashes), absentHashes);
       state.addBatches(window.getCoverage().difference(unresolved));
       state.addRows(window.getEventCount());
       state.setProgress(
@@ -86,7 +86,7 @@ final class LogAudit {
   /**
    * Reads batches again to fold their events with absentHashes. Returns those that it cannot read.
    */
-  private Coverage uniteAbsentEvents(Coverage batches, SortedHashes absentHashes)
+  private Coverage mergeAbsentEvents(Coverage batches, SortedHashes absentHashes)
       throws InterruptedException {
     Coverage unread = batches;
     List<Event> events = new ArrayList<>();
@@ -98,13 +98,13 @@ final class LogAudit {
       }
       sources = sources.union(chunk.getCoverage());
       if (events.size() >= UNION_EVENT_COUNT) {
-        replicas.uniteEvents(EventBatch.of(events), sources);
+        replicas.mergeEvents(EventBatch.of(events), sources);
         events.clear();
         sources = Coverage.EMPTY;
       }
       unread = unread.difference(chunk.getCoverage());
     }
-    replicas.uniteEvents(EventBatch.of(events), sources);
+    replicas.mergeEvents(EventBatch.of(events), sources);
     return unread;
   }
 }

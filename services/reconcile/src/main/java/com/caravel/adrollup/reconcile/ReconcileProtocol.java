@@ -26,7 +26,7 @@ final class ReconcileProtocol {
   }
 
   /** Starts or polls the audit of batches. */
-  record AuditRequest(long taskId, Coverage batches, long silenceTimeoutMs) {}
+  record AuditRequest(long taskId, Coverage batches, long nodeTimeoutMs) {}
 
   /**
    * Asks for the replica's watermarks, and whether it has verified all of ranges.

@@ -114,7 +114,7 @@ public final class Reconciler implements AutoCloseable {
     } finally {
       statusLock.unlock();
     }
-    var client = new ReplicaClient(environment, detector, kind.getSilenceTimeoutMs());
+    var client = new ReplicaClient(environment, detector, kind.getNodeTimeoutMs());
     var reconciliation = new ReconciliationRun(client, replica, documents, run, range, kind);
     CompletableFuture<Boolean> finished = new CompletableFuture<>();
     createThreadFactory(environment.threads())

@@ -11,9 +11,9 @@ import java.util.function.Consumer;
 /**
  * Blocking calls of {@link ReconcileProtocol}. Thread-safe.
  *
- * @param silenceTimeoutMs the time after which a node that answers nothing counts as unavailable
+ * @param nodeTimeoutMs the time after which a node that answers nothing counts as unavailable
  */
-record ReplicaClient(NodeEnvironment environment, FailureDetector detector, long silenceTimeoutMs) {
+record ReplicaClient(NodeEnvironment environment, FailureDetector detector, long nodeTimeoutMs) {
   private static final long MIN_POLL_INTERVAL_MS = 20;
 
   /**
@@ -31,7 +31,7 @@ record ReplicaClient(NodeEnvironment environment, FailureDetector detector, long
             environment
                 .rpc()
                 .call(nodeName, Lane.BACKLOG, endpoint, request, ReconcileProtocol.TIMEOUT_MS);
-        return detector.awaitResponse(nodeName, response, silenceTimeoutMs).body();
+        return detector.awaitResponse(nodeName, response, nodeTimeoutMs).body();
       } catch (ServiceException e) {
         if (!e.getCode().equals(ReconcileProtocol.REPLICA_BEHIND)
             || waitedMs >= ReconcileProtocol.TIMEOUT_MS) {

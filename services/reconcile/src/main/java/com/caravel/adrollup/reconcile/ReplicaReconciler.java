@@ -86,7 +86,7 @@ final class ReplicaReconciler implements AutoCloseable {
           foldSums.confirmIntervals(request.body().intervals());
           return CompletableFuture.completedFuture(Empty.MESSAGE);
         });
-    registerHandler(ReconcileProtocol.UNION, (_, request) -> uniteBatch(request));
+    registerHandler(ReconcileProtocol.UNION, (_, request) -> mergeBatch(request));
     registerHandler(
         ReconcileProtocol.FIND_ABSENT,
         (_, request) ->
@@ -218,7 +218,7 @@ final class ReplicaReconciler implements AutoCloseable {
             });
   }
 
-  private CompletableFuture<Message<Long>> uniteBatch(
+  private CompletableFuture<Message<Long>> mergeBatch(
       Message<ReconcileProtocol.CoveredRequest> request) {
     return readSnapshot(
             snapshot -> {
@@ -276,7 +276,7 @@ final class ReplicaReconciler implements AutoCloseable {
 
   private void runPass(ReconcileProtocol.PassRequest request, TaskState state)
       throws IOException, InterruptedException {
-    var client = new ReplicaClient(environment, detector, request.kind().getSilenceTimeoutMs());
+    var client = new ReplicaClient(environment, detector, request.kind().getNodeTimeoutMs());
     verified =
         new ReplicaPass(client, replica, request, verified, segments, state, repairs)
             .verifyRange(schedule);
@@ -290,7 +290,7 @@ final class ReplicaReconciler implements AutoCloseable {
 
   private void runAudit(ReconcileProtocol.AuditRequest request, TaskState state)
       throws InterruptedException {
-    var client = new ReplicaClient(environment, detector, request.silenceTimeoutMs());
+    var client = new ReplicaClient(environment, detector, request.nodeTimeoutMs());
     new LogAudit(client, request.batches(), state).auditBatches();
   }
 

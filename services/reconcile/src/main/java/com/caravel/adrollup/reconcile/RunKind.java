@@ -11,7 +11,7 @@ public enum RunKind {
   /** An operator's run, which also repeats the checks that earlier runs completed. */
   FULL;
 
-  long getSilenceTimeoutMs() {
+  long getNodeTimeoutMs() {
     return this == STATEMENT ? StatementGate.NODE_TIMEOUT_MS : ReconcileProtocol.TIMEOUT_MS;
   }
 }

@@ -148,7 +148,7 @@ final class SumAudit {
     Coverage summed = Coverage.EMPTY;
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !summed.containsAll(all); attempt++) {
       // After a site node's failure, new inventories select another one.
-      SiteLogs logs = new SiteLogs(environment, client.detector(), client.silenceTimeoutMs());
+      SiteLogs logs = new SiteLogs(environment, client.detector(), client.nodeTimeoutMs());
       logs.locateBatches(all.difference(summed));
       Coverage available = logs.getRetainedCoverage().union(summed);
       all =

@@ -52,7 +52,7 @@ final class LogRecovery {
     for (String fileName : disk.list(Segment.DIRECTORY)) {
       Segment corrupt = SegmentSalvager.parseCorruptFileName(fileName);
       if (corrupt != null) {
-        Coverage stored = Segment.uniteCoverages(segments);
+        Coverage stored = Segment.unionCoverages(segments);
         segments.addAll(
             salvager.salvageFile(corrupt, offset -> !stored.contains(corrupt.stream(), offset)));
       }

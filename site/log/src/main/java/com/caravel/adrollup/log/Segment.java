@@ -52,7 +52,7 @@ record Segment(
         end != null);
   }
 
-  static Coverage uniteCoverages(List<Segment> segments) {
+  static Coverage unionCoverages(List<Segment> segments) {
     return segments.stream().map(Segment::getCoverage).reduce(Coverage.EMPTY, Coverage::union);
   }
 

@@ -279,7 +279,7 @@ final class StreamLog {
       return CompletableFuture.allOf();
     }
     List<Segment> originals = listSegmentsInFileOf(segment);
-    Coverage stored = Segment.uniteCoverages(originals);
+    Coverage stored = Segment.unionCoverages(originals);
     return environment
         .loop()
         .offload(
@@ -291,7 +291,7 @@ final class StreamLog {
             parts -> {
               originals.forEach(original -> segmentsByStart.remove(original.start()));
               parts.forEach(this::putSegment);
-              Coverage lost = stored.difference(Segment.uniteCoverages(parts));
+              Coverage lost = stored.difference(Segment.unionCoverages(parts));
               if (!lost.isEmpty()) {
                 LOGGER.warn(
                     "File {} is corrupt or missing; copying batches {} from a peer",

@@ -112,9 +112,9 @@ public record Correction(@Nullable Event base, Event corrected, Set<String> assi
   private Event restoreDisplacedChanges(
       Event original, Event current, List<Event> concurrentBodies, List<Event> laterBodies) {
     ObjectNode baseValues = getValues(original);
-    Set<String> settledFields = listWrittenFields();
-    settledFields.addAll(listChangedFields(baseValues, current));
-    laterBodies.forEach(body -> settledFields.addAll(listChangedFields(baseValues, body)));
+    Set<String> decidedFields = listWrittenFields();
+    decidedFields.addAll(listChangedFields(baseValues, current));
+    laterBodies.forEach(body -> decidedFields.addAll(listChangedFields(baseValues, body)));
     List<Event> otherBodies =
         concurrentBodies.stream().filter(body -> !haveEqualValues(body, corrected)).toList();
     // A correction can skip revisions, of which the highest has superseded the others.
@@ -124,7 +124,7 @@ public record Correction(@Nullable Event base, Event corrected, Set<String> assi
       if (body.revision() == displacedRevision) {
         ObjectNode values = getValues(body);
         for (String field : listChangedFields(baseValues, body)) {
-          if (settledFields.add(field)) {
+          if (decidedFields.add(field)) {
             merged.set(field, values.get(field));
           }
         }

@@ -117,7 +117,7 @@ final class OpenVoidApplier implements AutoCloseable {
       if (observation.hasQuorum(group)) {
         position =
             position.union(
-                observation.uniteInventories(group, node -> node.stored().union(node.released())));
+                observation.unionInventories(group, node -> node.stored().union(node.released())));
       }
       group.nodes().stream().filter(observation::isReachable).forEach(siteNodes::add);
     }

@@ -49,8 +49,8 @@ final class ChangeOperations {
               Math.min(retention.rawFloorMs(), other.retention.rawFloorMs()),
               Math.min(retention.rollupFloorMs(), other.retention.rollupFloorMs()),
               purged),
-          uniteSets(dayStartsMs, other.dayStartsMs),
-          uniteSets(knownAdvertisers, other.knownAdvertisers));
+          unionSets(dayStartsMs, other.dayStartsMs),
+          unionSets(knownAdvertisers, other.knownAdvertisers));
     }
   }
 
@@ -66,7 +66,7 @@ final class ChangeOperations {
                   new SavedTimeScan.Hour(
                       left.previousDigest() + right.previousDigest(),
                       left.nextDigest() + right.nextDigest(),
-                      uniteSets(left.advertisers(), right.advertisers()))));
+                      unionSets(left.advertisers(), right.advertisers()))));
     }
   }
 
@@ -82,7 +82,7 @@ final class ChangeOperations {
 
     private Advertisers merge(Advertisers other) {
       return new Advertisers(
-          mergeMaps(byHour, other.byHour, ChangeOperations::uniteSets),
+          mergeMaps(byHour, other.byHour, ChangeOperations::unionSets),
           Math.min(endMs, other.endMs));
     }
   }
@@ -205,7 +205,7 @@ final class ChangeOperations {
     return new Advertisers(byHour, Long.MAX_VALUE);
   }
 
-  static Set<Long> uniteSets(Set<Long> left, Set<Long> right) {
+  static Set<Long> unionSets(Set<Long> left, Set<Long> right) {
     Set<Long> union = new HashSet<>(left);
     union.addAll(right);
     return union;

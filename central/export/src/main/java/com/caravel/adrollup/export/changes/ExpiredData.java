@@ -19,7 +19,7 @@ public record ExpiredData(Set<Long> dayStartsMs, Set<Long> advertisers) {
 
   public ExpiredData union(ExpiredData other) {
     return new ExpiredData(
-        ChangeOperations.uniteSets(dayStartsMs, other.dayStartsMs),
-        ChangeOperations.uniteSets(advertisers, other.advertisers));
+        ChangeOperations.unionSets(dayStartsMs, other.dayStartsMs),
+        ChangeOperations.unionSets(advertisers, other.advertisers));
   }
 }

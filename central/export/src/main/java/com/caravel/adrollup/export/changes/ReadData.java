@@ -22,8 +22,8 @@ public record ReadData(
     other.listingCutoffsMsByDay.forEach(
         (dayStartMs, cutoffMs) -> cutoffsMsByDay.merge(dayStartMs, cutoffMs, Math::max));
     return new ReadData(
-        ChangeOperations.uniteSets(dayStartsMs, other.dayStartsMs),
-        ChangeOperations.uniteSets(advertisers, other.advertisers),
+        ChangeOperations.unionSets(dayStartsMs, other.dayStartsMs),
+        ChangeOperations.unionSets(advertisers, other.advertisers),
         cutoffsMsByDay);
   }
 

@@ -314,20 +314,20 @@ public final class ClusterSession {
 
   /**
    * Fails the session with {@code session_lost} if another replica could replace a node that holds
-   * one of its snapshots, and that node has been silent for over {@code maxSilenceMs}, or is more
+   * one of its snapshots, and that node has been silent for over {@code maxUnresponsiveMs}, or is more
    * than {@code maxDelayMs} behind the other shards.
    */
-  public void closeIfStalled(long maxSilenceMs, long maxDelayMs) {
+  public void closeIfStalled(long maxUnresponsiveMs, long maxDelayMs) {
     for (SessionTarget target : targets) {
       NodeMonitor node = target.findSnapshotNode();
       NodeMonitor replacement = node == null ? null : target.findReplacement(node);
       if (node == null || replacement == null || closeCause != null) {
         continue;
       }
-      if (node.getSilenceMs() > maxSilenceMs) {
+      if (node.getUnresponsiveMs() > maxUnresponsiveMs) {
         closeTargets(
             SessionErrors.createSessionLostError(
-                node.getName(), "it has been silent for over " + maxSilenceMs + " ms"));
+                node.getName(), "it has been silent for over " + maxUnresponsiveMs + " ms"));
       } else if (target.getStragglerDelayMs(replacement) > maxDelayMs
           && manager.getRetryBudget().tryAcquireHedges(shards.size())) {
         node.recordFailure();

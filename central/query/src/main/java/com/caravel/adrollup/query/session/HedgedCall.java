@@ -171,7 +171,7 @@ final class HedgedCall<R> {
     }
     scheduleHedgeCheck();
     boolean isRequired =
-        attempts.stream().allMatch(attempt -> attempt.getNode().getSilenceMs() >= LONG_SILENCE_MS);
+        attempts.stream().allMatch(attempt -> attempt.getNode().getUnresponsiveMs() >= LONG_SILENCE_MS);
     boolean isSilent = attempts.stream().allMatch(HedgedCall::isSilent);
     boolean mayBeSlow =
         attempts.size() == 1 && (round.getCallCount() == 1 || round.getMedianMs() >= 0);
@@ -210,7 +210,7 @@ final class HedgedCall<R> {
 
   /** Returns whether the answer of {@code attempt} would be much fresher, and may come soon. */
   private boolean isWorthWaitingFor(ReplicaSession attempt, NodeMonitor candidate) {
-    return attempt.getNode().getSilenceMs() < ReplicaSelector.getMaxPauseMs(scope.options())
+    return attempt.getNode().getUnresponsiveMs() < ReplicaSelector.getMaxPauseMs(scope.options())
         && candidate.isSupersededBy(attempt.getNode());
   }
 

@@ -37,10 +37,10 @@ final class NodeMonitor {
 
   private static final long MAX_PROBE_INTERVAL_MS = 200;
   private static final long PROBE_TIMEOUT_MS = 4_000;
-  private static final long MIN_SILENCE_LIMIT_MS = 50;
+  private static final long MIN_PROBE_TIMEOUT_MS = 50;
   private static final long MAX_STATE_AGE_MS = 2_000;
   private static final long FAILURE_PENALTY_MS = 1_000;
-  private static final int MAX_SILENT_BACKLOG_GROWTH = 4;
+  private static final int MAX_UNRESPONSIVE_BACKLOG_GROWTH = 4;
   private static final long NEVER_MS = Long.MIN_VALUE / 2;
 
   /** A smaller slowdown is noise, or the result of having more than a third of the queries. */
@@ -71,7 +71,7 @@ final class NodeMonitor {
   private long stateReceivedMs = NEVER_MS;
   private long failureTimeMs = NEVER_MS;
   private long tickTimeMs;
-  private long silenceMs;
+  private long unresponsiveMs;
   private int failedProbeCount;
   private double smoothedRoundTripMs;
 
@@ -115,7 +115,7 @@ final class NodeMonitor {
   void recordState(NodeState newState) {
     state = newState;
     stateReceivedMs = environment.clock().getMonotonicMs();
-    silenceMs = 0;
+    unresponsiveMs = 0;
     failedProbeCount = 0;
     newState.busyFlows().forEach(busyFlowListener::accept);
   }
@@ -141,24 +141,24 @@ final class NodeMonitor {
   }
 
   /** Returns the time for which probes have been unanswered while this node was running. */
-  long getSilenceMs() {
-    return silenceMs;
+  long getUnresponsiveMs() {
+    return unresponsiveMs;
   }
 
   /** Returns whether a probe is unanswered for much longer than is usual for this node. */
   boolean isUnresponsive() {
-    return silenceMs >= Math.max(MIN_SILENCE_LIMIT_MS, (long) (4 * smoothedRoundTripMs));
+    return unresponsiveMs >= Math.max(MIN_PROBE_TIMEOUT_MS, (long) (4 * smoothedRoundTripMs));
   }
 
   boolean isHealthy() {
-    return isHealthyOrBrieflySilent() && !isUnresponsive();
+    return isHealthyOrBrieflyUnresponsive() && !isUnresponsive();
   }
 
   /** Returns whether the node is healthy, or was until at most {@link #MAX_PAUSE_MS} ago. */
-  boolean isHealthyOrBrieflySilent() {
+  boolean isHealthyOrBrieflyUnresponsive() {
     return state.watermarkMsByGroup() != null
         && failedProbeCount == 0
-        && silenceMs < MAX_PAUSE_MS
+        && unresponsiveMs < MAX_PAUSE_MS
         && getAgeMs(failureTimeMs) > FAILURE_PENALTY_MS;
   }
 
@@ -166,8 +166,8 @@ final class NodeMonitor {
    * Returns false only if the node is known to be unreachable, or to give partial answers. One
    * failed probe proves nothing, because a pause of this node also breaks connections.
    */
-  boolean mayAnswerCompletely(long maxSilenceMs) {
-    if (silenceMs >= maxSilenceMs || failedProbeCount > 1) {
+  boolean mayAnswerCompletely(long maxUnresponsiveMs) {
+    if (unresponsiveMs >= maxUnresponsiveMs || failedProbeCount > 1) {
       return false;
     }
     Map<String, Long> watermarksMs = state.watermarkMsByGroup();
@@ -180,7 +180,7 @@ final class NodeMonitor {
 
   /** Returns whether this node is over max_lag behind {@code peer}, which may answer soon. */
   boolean isSupersededBy(NodeMonitor peer) {
-    return peer.isHealthyOrBrieflySilent()
+    return peer.isHealthyOrBrieflyUnresponsive()
         && computeLagMs(peer) > environment.settings().getMillis(CommonSettings.MAX_LAG);
   }
 
@@ -241,7 +241,7 @@ final class NodeMonitor {
         state.load().shared().smallMs() + state.load().getFlowBacklog(flowKey).smallMs();
     long drainedMs =
         isUnresponsive()
-            ? -Math.min(silenceMs, MAX_SILENT_BACKLOG_GROWTH * backlogMs)
+            ? -Math.min(unresponsiveMs, MAX_UNRESPONSIVE_BACKLOG_GROWTH * backlogMs)
             : getAgeMs(stateReceivedMs);
     // The event loops' queues are a backlog that no task shows.
     long creditMs = drainedMs - (long) smoothedRoundTripMs;
@@ -276,7 +276,7 @@ final class NodeMonitor {
     if (!lastProbe.isDone()) {
       // A late timer shows that this node was paused, which says nothing about the other one.
       long startMs = Math.max(tickTimeMs, Math.max(probeSentMs, stateReceivedMs));
-      silenceMs += Math.min(getAgeMs(startMs), PROBE_INTERVAL_MS);
+      unresponsiveMs += Math.min(getAgeMs(startMs), PROBE_INTERVAL_MS);
     } else if (!sessions.isEmpty()) {
       sendProbe(sessions.stream().anyMatch(this::needsProbe) ? 0 : MAX_PROBE_INTERVAL_MS);
     }
@@ -319,7 +319,7 @@ final class NodeMonitor {
   private void recordResponse(ProbeResponse response, List<ReplicaSession> probedSessions) {
     recordState(response.state());
     // The cap keeps one long pause from hiding the next.
-    long roundTripMs = Math.min(getAgeMs(probeSentMs), 4 * MIN_SILENCE_LIMIT_MS);
+    long roundTripMs = Math.min(getAgeMs(probeSentMs), 4 * MIN_PROBE_TIMEOUT_MS);
     smoothedRoundTripMs += ((double) roundTripMs - smoothedRoundTripMs) / 8;
 
     for (int index = 0; index < probedSessions.size(); index++) {
@@ -330,7 +330,7 @@ final class NodeMonitor {
   private void recordProbeFailure(Throwable failure, List<ReplicaSession> probedSessions) {
     failedProbeCount++;
     if (getAgeMs(stateReceivedMs) >= PROBE_TIMEOUT_MS
-        && (silenceMs >= MAX_PAUSE_MS || failedProbeCount > 1)) {
+        && (unresponsiveMs >= MAX_PAUSE_MS || failedProbeCount > 1)) {
       probedSessions.forEach(session -> session.close(failure));
     }
   }

@@ -171,7 +171,7 @@ final class ReplicaSelector {
       groups.add(
           usable.isEmpty()
               ? getMonitors(shard.replicas()).stream()
-                  .filter(NodeMonitor::isHealthyOrBrieflySilent)
+                  .filter(NodeMonitor::isHealthyOrBrieflyUnresponsive)
                   .toList()
               : usable);
     }
@@ -274,7 +274,7 @@ final class ReplicaSelector {
     List<Candidate> candidates = new ArrayList<>();
     for (NodeMonitor replica : replicas) {
       long lagMs = 0;
-      boolean preferred = replica.isHealthyOrBrieflySilent();
+      boolean preferred = replica.isHealthyOrBrieflyUnresponsive();
       for (NodeMonitor peer : replicas) {
         long peerLagMs = peer.equals(replica) ? 0 : replica.computeLagMs(peer);
         lagMs = Math.max(lagMs, peerLagMs);

@@ -276,11 +276,11 @@ final class SectionWriter {
       }
       return writeDense(id, combiner.getRows(), heavyKeys);
     }
-    // The parent's entries of one stripe are adjacent, so equal keys meet soon if the child has its
+    // The parent's entries of one band are adjacent, so equal keys meet soon if the child has its
     // axis.
-    boolean keepsStripes = findFirstAxis(id) == findFirstAxis(parentId);
+    boolean keepsBands = findFirstAxis(id) == findFirstAxis(parentId);
     return MIN_COMBINED_RATIO * expectedCount <= source.count()
-            && (keepsStripes
+            && (keepsBands
                 || expectedCount <= MIN_COMBINED_RATIO * limits.getMaxDenseRowCount(layout.stride))
         ? writeRows(id, largeWriter.combineRows(source, shortener, expectedCount), heavyKeys, level)
         : writeLarge(id, source, shortener, heavyKeys);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a rollup's rows into tiles of a bounded number of keys. The first axis is cut into
- * stripes, between values of its first column, and the second cuts each stripe. A tile that is
+ * bands, between values of its first column, and the second cuts each band. A tile that is
  * still too large is cut on each axis in turn. All cuts are {@linkplain AxisCodes#findBranch
  * branches of a trie}. Immutable.
  */
@@ -130,9 +130,9 @@ final class TileCutter {
     double tileCount = (double) sample.keys.size() * sample.step / tileKeyCount;
     for (int level = firstLevel; tileCount > 1 && level < cutAxes.length; level++) {
       int[] codes = sample.listCodes(cutAxes[level]);
-      boolean cutsStripes = level == 0 && cutAxes.length > 2 && countFirstValues(cutAxes[1]) > 1;
+      boolean cutsBands = level == 0 && cutAxes.length > 2 && countFirstValues(cutAxes[1]) > 1;
       double partCount =
-          cutsStripes
+          cutsBands
               ? Math.max(Math.sqrt(tileCount), tileCount / countFirstValues(cutAxes[1]))
               : tileCount;
       IntStream.Builder cuts = IntStream.builder();

@@ -167,7 +167,7 @@ final class HolderCall {
   private void handleFailure(String nodeName, Throwable failure) {
     String reason = "the scan on node=%s failed: %s".formatted(nodeName, failure);
     if (!(failure instanceof ServiceException error)) {
-      route.context().state().recordSilence(nodeName);
+      route.context().state().recordTimeout(nodeName);
       route.exclusions().nodes.add(nodeName);
       tryNextNode(reason);
     } else if (error.getCode().equals(ChunkStore.CHUNK_UNAVAILABLE)) {

@@ -35,7 +35,7 @@ record RoutingContext(
 
   /** Returns whether a node is probably down. */
   boolean isSuspect(String nodeName) {
-    return state.wasSilent(nodeName) || !catalog.isReachable(nodeName);
+    return state.wasUnresponsive(nodeName) || !catalog.isReachable(nodeName);
   }
 
   NodeEnvironment environment() {

@@ -64,11 +64,11 @@ final class RoutingState {
     return hasRecentFailure(failureTimesByDay, dayStartMs);
   }
 
-  void recordSilence(String nodeName) {
+  void recordTimeout(String nodeName) {
     failureTimesByNode.putLast(nodeName, clock.getMonotonicMs());
   }
 
-  boolean wasSilent(String nodeName) {
+  boolean wasUnresponsive(String nodeName) {
     return hasRecentFailure(failureTimesByNode, nodeName);
   }
 

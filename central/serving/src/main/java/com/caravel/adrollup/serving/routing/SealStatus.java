@@ -20,7 +20,7 @@ record SealStatus(DigestMap sealsByDay, Map<Long, long[]> changedBucketsByDay) {
     Map<Long, long[]> changed = new HashMap<>();
     for (SealStatus part : parts) {
       part.changedBucketsByDay.forEach(
-          (day, words) -> changed.merge(day, words, SealStatus::uniteBuckets));
+          (day, words) -> changed.merge(day, words, SealStatus::mergeBuckets));
     }
     return new SealStatus(
         DigestMap.sumMaps(parts.stream().map(SealStatus::sealsByDay).toList()), changed);
@@ -33,7 +33,7 @@ record SealStatus(DigestMap sealsByDay, Map<Long, long[]> changedBucketsByDay) {
         && sealsByDay.getDigest(dayStartMs).equals(layout.sumSealDigests());
   }
 
-  private static long[] uniteBuckets(long[] first, long[] second) {
+  private static long[] mergeBuckets(long[] first, long[] second) {
     BitSet union = BitSet.valueOf(first);
     union.or(BitSet.valueOf(second));
     return union.toLongArray();

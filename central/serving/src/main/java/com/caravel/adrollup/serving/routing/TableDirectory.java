@@ -113,7 +113,7 @@ final class TableDirectory {
                       if (failure == null) {
                         putEntries(nodeName, slots, response.body().slots());
                       } else {
-                        state.recordSilence(nodeName);
+                        state.recordTimeout(nodeName);
                       }
                       return lookup.complete(true);
                     }));

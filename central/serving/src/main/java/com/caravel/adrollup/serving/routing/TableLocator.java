@@ -91,7 +91,7 @@ final class TableLocator {
       incomplete.add(search);
       // A report does not wait for a node that is probably down, if the shards can answer.
       search.holders().stream()
-          .filter(name -> !context.state().wasSilent(name))
+          .filter(name -> !context.state().wasUnresponsive(name))
           .forEach(
               name ->
                   requiredSlotsByNode
@@ -163,7 +163,7 @@ final class TableLocator {
     return search.holders().stream()
         .anyMatch(
             name ->
-                !context.state().wasSilent(name)
+                !context.state().wasUnresponsive(name)
                     && countDays(search, name) == search.days().size());
   }
 
@@ -187,7 +187,7 @@ final class TableLocator {
           holders.isEmpty()
               ? null
               : context.directory().findEntry(holders.getFirst(), search.slot());
-      if (entry == null || context.state().wasSilent(holders.getFirst())) {
+      if (entry == null || context.state().wasUnresponsive(holders.getFirst())) {
         return new TableLayer(List.of(), List.of());
       }
       holdings.add(new Holding(search.slot(), holders));
@@ -209,6 +209,6 @@ final class TableLocator {
   }
 
   private int countUsableDays(Search search, String nodeName) {
-    return context.state().wasSilent(nodeName) ? -1 : countDays(search, nodeName);
+    return context.state().wasUnresponsive(nodeName) ? -1 : countDays(search, nodeName);
   }
 }

@@ -86,7 +86,7 @@ final class TableNegotiation {
     for (Search search : searchesByLayer.stream().flatMap(List::stream).toList()) {
       unansweredSlots.add(search.slot());
       search.holders().stream()
-          .filter(name -> !route.context().state().wasSilent(name))
+          .filter(name -> !route.context().state().wasUnresponsive(name))
           .forEach(
               name -> slotsByNode.computeIfAbsent(name, _ -> new ArrayList<>()).add(search.slot()));
     }
@@ -117,7 +117,7 @@ final class TableNegotiation {
         .handle(
             (response, failure) -> {
               if (failure != null) {
-                route.context().state().recordSilence(nodeName);
+                route.context().state().recordTimeout(nodeName);
               } else if (!answered.isDone()) {
                 for (int index = 0; index < slots.size(); index++) {
                   coveragesByCopy.put(

@@ -58,7 +58,7 @@ final class OpenDayIndex {
   }
 
   /** The result of one update. */
-  private record State(CutoffGrid grid, long settledMs, SortedMap<Long, OpenDay> daysByStart) {
+  private record State(CutoffGrid grid, long commonCutoffMs, SortedMap<Long, OpenDay> daysByStart) {
     static final State EMPTY =
         new State(new CutoffGrid(0, 0), SavedRange.START_MS, Collections.emptySortedMap());
   }
@@ -113,7 +113,7 @@ final class OpenDayIndex {
 
   OpenDays describeDays() {
     return new OpenDays(
-        state.settledMs,
+        state.commonCutoffMs,
         state.daysByStart.values().stream().map(OpenDay::describeDigests).toList());
   }
 
@@ -187,11 +187,11 @@ final class OpenDayIndex {
     State previous = state;
     StoreSnapshot snapshot = snapshotSupplier.get();
     StoreSnapshot flushed = snapshot.pinFlushedRows();
-    long settledMs = findSettledMs(snapshot, grid);
+    long commonCutoffMs = findCommonCutoffMs(snapshot, grid);
     long nowMs = environment.clock().getWallTimeMs();
     EventLoop loop = environment.loop();
     return loop.offload(
-            WorkerPool.QUERY, () -> selectCutoffs(snapshot, previous, grid, settledMs, nowMs))
+            WorkerPool.QUERY, () -> selectCutoffs(snapshot, previous, grid, commonCutoffMs, nowMs))
         .whenComplete((_, _) -> snapshot.close())
         .thenCompose(
             cutoffsByDay ->
@@ -207,7 +207,7 @@ final class OpenDayIndex {
                                   .ifPresent(updated -> days.put(day, updated)));
                       days.keySet().forEach(day -> divideSegments(flushed.getSavedRows(), day));
                       demandsByDay.keySet().retainAll(days.keySet());
-                      return new State(grid, settledMs, days);
+                      return new State(grid, commonCutoffMs, days);
                     }))
         .whenComplete((_, _) -> flushed.close());
   }
@@ -217,11 +217,11 @@ final class OpenDayIndex {
    * SavedRange#START_MS} means.
    */
   private static SortedMap<Long, Long> selectCutoffs(
-      StoreSnapshot snapshot, State previous, CutoffGrid grid, long settledMs, long nowMs) {
+      StoreSnapshot snapshot, State previous, CutoffGrid grid, long commonCutoffMs, long nowMs) {
     SortedMap<Long, Long> cutoffsByDay = new TreeMap<>();
     for (long dayStartMs : snapshot.getSealedRows().listDays()) {
       if (!grid.isRetired(dayStartMs, nowMs)) {
-        long cutoffMs = Math.min(settledMs, grid.getFinalCutoffMs(dayStartMs));
+        long cutoffMs = Math.min(commonCutoffMs, grid.getFinalCutoffMs(dayStartMs));
         cutoffsByDay.put(
             dayStartMs,
             cutoffMs > getDay(previous.daysByStart, dayStartMs).latestCutoffMs()
@@ -255,7 +255,7 @@ final class OpenDayIndex {
   /**
    * Returns a cutoff before which no further body is expected. A wrong one only costs a rebuild.
    */
-  private long findSettledMs(StoreSnapshot snapshot, CutoffGrid grid) {
+  private long findCommonCutoffMs(StoreSnapshot snapshot, CutoffGrid grid) {
     long watermarkMs =
         environment.topology().getReportedGroups().stream()
             .mapToLong(group -> snapshot.getWatermarksMs().getOrDefault(group.name(), 0L))

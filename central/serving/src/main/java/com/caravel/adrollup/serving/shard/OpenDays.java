@@ -9,9 +9,9 @@ import java.util.Optional;
 /**
  * What one replica knows of its open days' bodies, by their times of saving.
  *
- * @param settledMs no other day has bodies that were saved before this cutoff and need tables
+ * @param commonCutoffMs no other day has bodies that were saved before this cutoff and need tables
  */
-public record OpenDays(long settledMs, List<Day> days) {
+public record OpenDays(long commonCutoffMs, List<Day> days) {
   /**
    * One UTC day.
    *
@@ -26,7 +26,7 @@ public record OpenDays(long settledMs, List<Day> days) {
   public long getLatestCutoffMs(CutoffGrid grid, long dayStartMs) {
     return findDay(dayStartMs)
         .map(Day::latestCutoffMs)
-        .orElse(Math.min(settledMs, grid.getFinalCutoffMs(dayStartMs)));
+        .orElse(Math.min(commonCutoffMs, grid.getFinalCutoffMs(dayStartMs)));
   }
 
   /**

@@ -10,7 +10,7 @@ import java.util.function.IntUnaryOperator;
  *     archive from being taken for corruption of the replica's disk
  */
 public record ArchivedFile(ArchiveId id, long sizeBytes, IntUnaryOperator pageChecksums) {
-  /** About half of a stripe, so that two or three requests fetch all columns of a row. */
+  /** About half of a row group, so that two or three requests fetch all columns of a row. */
   public static final int PAGE_BYTES = 1 << 20;
 
   int getPageLength(int pageIndex) {

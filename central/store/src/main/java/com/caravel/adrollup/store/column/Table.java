@@ -5,7 +5,7 @@ import java.util.Objects;
 /**
  * An immutable table of 64-bit integer columns. Every read verifies the blocks that it touches.
  *
- * <p>Format: stripes of up to 65,536 rows, each holding one column's {@link Block}s after another;
+ * <p>Format: row groups of up to 65,536 rows, each holding one column's {@link Block}s after another;
  * then the block index, which has for each column and each of its blocks one little-endian int64,
  * {@code (offset from the table's start << 16) | length}.
  */
@@ -166,7 +166,7 @@ public final class Table {
   void prefetchBlocks(int column, int startRow, int endRow) {
     int endBlock = Math.ceilDiv(endRow, Block.ROW_COUNT);
     for (int block = startRow / Block.ROW_COUNT; block < endBlock; ) {
-      int lastBlock = Math.min(endBlock - 1, block | (TableWriter.STRIPE_BLOCK_COUNT - 1));
+      int lastBlock = Math.min(endBlock - 1, block | (TableWriter.ROW_GROUP_BLOCK_COUNT - 1));
       Block.prefetchBlocks(
           source, offset, getEntryOffset(column, block), getEntryOffset(column, lastBlock));
       block = lastBlock + 1;
@@ -179,13 +179,13 @@ public final class Table {
 
   /**
    * Returns an index entry. Entries have no checksum, and a corrupt one could name another intact
-   * block. So its block must start where the previous one ends, and lie between the stripe's
+   * block. So its block must start where the previous one ends, and lie between the row group's
    * neighboring columns, whose entries are elsewhere in the index.
    */
   private long readVerifiedEntry(int column, int blockIndex) {
     long entry = source.readLong(getEntryOffset(column, blockIndex));
-    int firstBlock = blockIndex & -TableWriter.STRIPE_BLOCK_COUNT;
-    int endBlock = Math.min(blockCount, firstBlock + TableWriter.STRIPE_BLOCK_COUNT);
+    int firstBlock = blockIndex & -TableWriter.ROW_GROUP_BLOCK_COUNT;
+    int endBlock = Math.min(blockCount, firstBlock + TableWriter.ROW_GROUP_BLOCK_COUNT);
     long columnStart =
         column > 0
             ? readBlockEnd(column - 1, endBlock - 1)
@@ -216,15 +216,15 @@ public final class Table {
     Block block = cache.getBlock(source, firstSlot + column);
     long entryOffset = getEntryOffset(column, blockIndex);
     if (!block.isLoaded(source, entryOffset)) {
-      int lastStripeBlock =
-          Math.min(blockCount - 1, blockIndex | (TableWriter.STRIPE_BLOCK_COUNT - 1));
+      int lastRowGroupBlock =
+          Math.min(blockCount - 1, blockIndex | (TableWriter.ROW_GROUP_BLOCK_COUNT - 1));
       block.load(
           source,
           offset,
           entryOffset,
           readVerifiedEntry(column, blockIndex),
           Math.min(Block.ROW_COUNT, rowCount - blockIndex * Block.ROW_COUNT),
-          readsAhead ? lastStripeBlock - blockIndex : 0);
+          readsAhead ? lastRowGroupBlock - blockIndex : 0);
     }
     return block;
   }

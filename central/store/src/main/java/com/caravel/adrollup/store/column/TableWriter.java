@@ -5,28 +5,28 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Writes {@link Table}s one after another, buffering one stripe and the block index. The caller
+ * Writes {@link Table}s one after another, buffering one row group and the block index. The caller
  * stores values in the column arrays from {@link #getPendingRowCount}, then calls {@link
  * #commitRows}. Nothing else may write to the sink while a table is open. Not thread-safe.
  */
 public final class TableWriter {
-  static final int STRIPE_BLOCK_COUNT = 128;
+  static final int ROW_GROUP_BLOCK_COUNT = 128;
 
   private final BlockEncoder encoder = new BlockEncoder();
   private final long[][] pendingValues;
-  private final ByteOutput[] stripes;
+  private final ByteOutput[] rowGroups;
   private final ByteOutput[] indexes;
   private ByteSink sink = new ByteOutput();
   private long tableOffset;
   private int rowCount;
-  private int stripeBlockCount;
+  private int rowGroupBlockCount;
 
   /** Creates a writer of tables that have at most maxRowCount rows. */
   public TableWriter(int columnCount, long maxRowCount) {
     pendingValues = new long[columnCount][(int) Math.min(maxRowCount, Block.ROW_COUNT)];
-    stripes = new ByteOutput[columnCount];
+    rowGroups = new ByteOutput[columnCount];
     indexes = new ByteOutput[columnCount];
-    Arrays.setAll(stripes, _ -> new ByteOutput());
+    Arrays.setAll(rowGroups, _ -> new ByteOutput());
     Arrays.setAll(indexes, _ -> new ByteOutput());
   }
 
@@ -49,9 +49,9 @@ public final class TableWriter {
     sink = tableSink;
     tableOffset = tableSink.getPosition();
     rowCount = 0;
-    stripeBlockCount = 0;
-    for (int column = 0; column < stripes.length; column++) {
-      stripes[column].setLength(0);
+    rowGroupBlockCount = 0;
+    for (int column = 0; column < rowGroups.length; column++) {
+      rowGroups[column].setLength(0);
       indexes[column].setLength(0);
     }
   }
@@ -80,8 +80,8 @@ public final class TableWriter {
     rowCount = Math.addExact(rowCount, count);
     if (getPendingRowCount() == 0) {
       encodeBlocks(Block.ROW_COUNT);
-      if (stripeBlockCount == STRIPE_BLOCK_COUNT) {
-        writeStripe();
+      if (rowGroupBlockCount == ROW_GROUP_BLOCK_COUNT) {
+        writeRowGroup();
       }
     }
   }
@@ -90,37 +90,37 @@ public final class TableWriter {
     if (getPendingRowCount() > 0) {
       encodeBlocks(getPendingRowCount());
     }
-    writeStripe();
+    writeRowGroup();
     for (ByteOutput index : indexes) {
       index.drainTo(sink);
     }
     return new TableLocation(
-        tableOffset, sink.getPosition() - tableOffset, rowCount, stripes.length);
+        tableOffset, sink.getPosition() - tableOffset, rowCount, rowGroups.length);
   }
 
   private void encodeBlocks(int valueCount) {
-    for (int column = 0; column < stripes.length; column++) {
-      long stripeOffset = stripes[column].getLength();
-      int length = encoder.encodeBlock(pendingValues[column], valueCount, column, stripes[column]);
-      indexes[column].writeLong((stripeOffset << Character.SIZE) | length);
+    for (int column = 0; column < rowGroups.length; column++) {
+      long rowGroupOffset = rowGroups[column].getLength();
+      int length = encoder.encodeBlock(pendingValues[column], valueCount, column, rowGroups[column]);
+      indexes[column].writeLong((rowGroupOffset << Character.SIZE) | length);
     }
-    stripeBlockCount++;
+    rowGroupBlockCount++;
   }
 
   /** Writes the buffered blocks, and makes their index entries relative to the table's start. */
-  private void writeStripe() throws IOException {
-    for (int column = 0; column < stripes.length; column++) {
+  private void writeRowGroup() throws IOException {
+    for (int column = 0; column < rowGroups.length; column++) {
       long entryIncrement = (sink.getPosition() - tableOffset) << Character.SIZE;
       byte[] index = indexes[column].getBytes();
       int end = indexes[column].getLength();
-      for (int position = end - stripeBlockCount * Long.BYTES;
+      for (int position = end - rowGroupBlockCount * Long.BYTES;
           position < end;
           position += Long.BYTES) {
         LittleEndian.setLong(
             index, position, LittleEndian.getLong(index, position) + entryIncrement);
       }
-      stripes[column].drainTo(sink);
+      rowGroups[column].drainTo(sink);
     }
-    stripeBlockCount = 0;
+    rowGroupBlockCount = 0;
   }
 }

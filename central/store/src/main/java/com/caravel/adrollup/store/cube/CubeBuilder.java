@@ -70,7 +70,7 @@ final class CubeBuilder implements Closeable {
   private final long minSectionRowCount;
   private final long dayStartMs;
   private final boolean spansMostOfDay;
-  private final boolean isScattered;
+  private final boolean hasManySegments;
   private final List<Task> nextRound = Collections.synchronizedList(new ArrayList<>());
 
   private @Nullable DataFileWriter temporaryFile;
@@ -117,7 +117,7 @@ final class CubeBuilder implements Closeable {
         isProvisional
             ? Math.max(limits.getMinParentRows(), rowCount / PROVISIONAL_SHARE_DIVISOR)
             : limits.minSectionRows();
-    isScattered =
+    hasManySegments =
         spansMostOfDay
             && !isProvisional
             && summedInputs.isEmpty()
@@ -164,11 +164,11 @@ final class CubeBuilder implements Closeable {
   }
 
   boolean needsBase(SectionInput section) {
-    return section.rowCount >= limits.getMinBaseRows() || isScattered();
+    return section.rowCount >= limits.getMinBaseRows() || hasManySegments();
   }
 
-  private boolean isScattered() {
-    return isScattered;
+  private boolean hasManySegments() {
+    return hasManySegments;
   }
 
   ByteSource mapWrittenBytes(BuildPlan plan) throws IOException {
@@ -205,7 +205,7 @@ final class CubeBuilder implements Closeable {
     }
     return new CubeFile.Metadata(
         dayStartMs,
-        isScattered(),
+        hasManySegments(),
         TableWriter.writeRows(file, CubeFile.DIRECTORY_COLUMN_COUNT, directory),
         levels,
         Cuboid.LEVEL_MASKS,
@@ -231,7 +231,7 @@ final class CubeBuilder implements Closeable {
                       Math.floorMod(-offsetMs / TimeCells.QUARTER_MS, TimeCells.QUARTER_COUNT),
                       amounts));
             });
-    sections.removeIf(section -> section.rowCount < minSectionRowCount && !isScattered());
+    sections.removeIf(section -> section.rowCount < minSectionRowCount && !hasManySegments());
     return sections;
   }
 

@@ -24,7 +24,7 @@ public final class CubePlanner {
   /**
    * Only a scan of more rows than this, or of most of a deep tree, is compared with other plans.
    */
-  private static final int MIN_COMPARED_ROW_COUNT = Stripe.MAX_ROW_COUNT / 2;
+  private static final int MIN_COMPARED_ROW_COUNT = RowGroup.MAX_ROW_COUNT / 2;
 
   private static final int MAX_COMPARED_TABLE_COUNT = 3;
   private static final int MAX_OMISSION_COUNT = 4;

@@ -13,9 +13,9 @@ import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The stripes of a {@link CubeTable} that intersect a region. */
+/** The row groups of a {@link CubeTable} that intersect a region. */
 final class CubeScan implements Scan {
-  private static final int SAMPLED_STRIPE_COUNT = 8;
+  private static final int SAMPLED_ROW_GROUP_COUNT = 8;
 
   /** About the size of a row in the widest tables. */
   private static final int BYTES_PER_ROW = 7;
@@ -23,27 +23,27 @@ final class CubeScan implements Scan {
   private final CubeTable table;
   private final TreeFile file;
   private final Adjustment adjustment;
-  private final List<Stripe> stripes;
+  private final List<RowGroup> rowGroups;
   private final int[] startRows;
   private final int lowCell;
   private final int highCell;
   private final int readRowCount;
 
-  /** Creates a scan of those rows of stripes whose cells are in [minCell, maxCell]. */
+  /** Creates a scan of those rows of row groups whose cells are in [minCell, maxCell]. */
   private CubeScan(
-      CubeTable table, Adjustment adjustment, List<Stripe> stripes, int minCell, int maxCell) {
+      CubeTable table, Adjustment adjustment, List<RowGroup> rowGroups, int minCell, int maxCell) {
     this.table = table;
     this.adjustment = adjustment;
-    this.stripes = stripes;
+    this.rowGroups = rowGroups;
     file = table.section().file().getTrees();
-    startRows = new int[stripes.size() + 1];
+    startRows = new int[rowGroups.size() + 1];
     int low = maxCell;
     int high = minCell;
-    for (int index = 0; index < stripes.size(); index++) {
-      Stripe stripe = stripes.get(index);
-      startRows[index + 1] = Math.addExact(startRows[index], stripe.rowCount());
-      low = Math.min(low, stripe.lowCell());
-      high = Math.max(high, stripe.highCell());
+    for (int index = 0; index < rowGroups.size(); index++) {
+      RowGroup rowGroup = rowGroups.get(index);
+      startRows[index + 1] = Math.addExact(startRows[index], rowGroup.rowCount());
+      low = Math.min(low, rowGroup.lowCell());
+      high = Math.max(high, rowGroup.highCell());
     }
     lowCell = Math.max(low, minCell);
     highCell = Math.min(high, maxCell);
@@ -63,18 +63,18 @@ final class CubeScan implements Scan {
       Adjustment adjustment,
       int minCell,
       int maxCell) {
-    List<Stripe> stripes = new ArrayList<>();
+    List<RowGroup> rowGroups = new ArrayList<>();
     page.selectEntry(table.entry());
-    Stripe.collectStripes(table.section().file().getTrees(), page, region, stripes);
+    RowGroup.collectRowGroups(table.section().file().getTrees(), page, region, rowGroups);
 
     List<Scan> scans = new ArrayList<>(1);
-    int maxStripeCount = Integer.MAX_VALUE / 2 / Stripe.MAX_ROW_COUNT;
-    for (int start = 0; start < stripes.size(); start += maxStripeCount) {
+    int maxRowGroupCount = Integer.MAX_VALUE / 2 / RowGroup.MAX_ROW_COUNT;
+    for (int start = 0; start < rowGroups.size(); start += maxRowGroupCount) {
       scans.add(
           new CubeScan(
               table,
               adjustment,
-              stripes.subList(start, Math.min(stripes.size(), start + maxStripeCount)),
+              rowGroups.subList(start, Math.min(rowGroups.size(), start + maxRowGroupCount)),
               minCell,
               maxCell));
     }
@@ -85,15 +85,15 @@ final class CubeScan implements Scan {
     return file;
   }
 
-  Stripe getStripe(int index) {
-    return stripes.get(index);
+  RowGroup getRowGroup(int index) {
+    return rowGroups.get(index);
   }
 
-  int getStartRow(int stripeIndex) {
-    return startRows[stripeIndex];
+  int getStartRow(int rowGroupIndex) {
+    return startRows[rowGroupIndex];
   }
 
-  int findStripe(int row) {
+  int findRowGroup(int row) {
     int position = Arrays.binarySearch(startRows, row);
     return position >= 0 ? position : -position - 2;
   }
@@ -110,7 +110,7 @@ final class CubeScan implements Scan {
 
   @Override
   public int getRowCount() {
-    return startRows[stripes.size()];
+    return startRows[rowGroups.size()];
   }
 
   @Override
@@ -177,12 +177,12 @@ final class CubeScan implements Scan {
 
   @Override
   public void announceRead(ReadBuffers buffers, int startRow, int endRow) {
-    for (int index = findStripe(startRow); startRows[index] < endRow; index++) {
-      Stripe stripe = stripes.get(index);
+    for (int index = findRowGroup(startRow); startRows[index] < endRow; index++) {
+      RowGroup rowGroup = rowGroups.get(index);
       file.bytes()
           .prefetchBytes(
-              stripe.pageOffset(),
-              stripe.pageOffset() + file.getPageBytes(stripe.leafCount()),
+              rowGroup.pageOffset(),
+              rowGroup.pageOffset() + file.getPageBytes(rowGroup.leafCount()),
               CacheSampler.CUBES);
     }
   }
@@ -214,12 +214,12 @@ final class CubeScan implements Scan {
     return leaf.selectRows(leaf.seekRow(this, startRow), rowCount, positions);
   }
 
-  /** Takes the whole stripes that start in [startRow, endRow), so adjacent ranges lose no row. */
+  /** Takes the whole row groups that start in [startRow, endRow), so adjacent ranges lose no row. */
   @Override
   public List<Scan> splitByBucket(
       ReadBuffers buffers, int startRow, int endRow, LongUnaryOperator bucketEnd) {
-    List<Stripe> selected =
-        stripes.subList(findStripe(startRow - 1) + 1, findStripe(endRow - 1) + 1);
+    List<RowGroup> selected =
+        rowGroups.subList(findRowGroup(startRow - 1) + 1, findRowGroup(endRow - 1) + 1);
     List<Scan> parts = new ArrayList<>();
     for (int cell = lowCell; cell <= highCell && !selected.isEmpty(); ) {
       int startCell = cell;
@@ -227,10 +227,10 @@ final class CubeScan implements Scan {
       while (cell <= highCell && adjustment.getTimeMs(table, cell) < endMs) {
         cell++;
       }
-      List<Stripe> part = new ArrayList<>();
-      for (Stripe stripe : selected) {
-        if (stripe.lowCell() < cell && stripe.highCell() >= startCell) {
-          part.add(stripe.restrictToCells(startCell, cell));
+      List<RowGroup> part = new ArrayList<>();
+      for (RowGroup rowGroup : selected) {
+        if (rowGroup.lowCell() < cell && rowGroup.highCell() >= startCell) {
+          part.add(rowGroup.restrictToCells(startCell, cell));
         }
       }
       if (!part.isEmpty()) {
@@ -329,16 +329,16 @@ final class CubeScan implements Scan {
 
   private int sampleReadRows() {
     IndexPage page = new IndexPage();
-    int sampleCount = Math.min(SAMPLED_STRIPE_COUNT, Math.ceilDiv(stripes.size(), 2));
+    int sampleCount = Math.min(SAMPLED_ROW_GROUP_COUNT, Math.ceilDiv(rowGroups.size(), 2));
     long sampledRowCount = 0;
     long sampledReadCount = 0;
     for (int sample = 0; sample < sampleCount; sample++) {
-      Stripe stripe = stripes.get((2 * sample + 1) * stripes.size() / (2 * sampleCount));
-      sampledRowCount += stripe.rowCount();
+      RowGroup rowGroup = rowGroups.get((2 * sample + 1) * rowGroups.size() / (2 * sampleCount));
+      sampledRowCount += rowGroup.rowCount();
       // Testing a leaf's bounds costs as much as reading a hundredth of its rows.
       sampledReadCount +=
           Math.min(
-              stripe.rowCount(), stripe.countReadRows(file, page) + stripe.rowCount() / 128 + 1);
+              rowGroup.rowCount(), rowGroup.countReadRows(file, page) + rowGroup.rowCount() / 128 + 1);
     }
     return (int) (getRowCount() * sampledReadCount / sampledRowCount);
   }

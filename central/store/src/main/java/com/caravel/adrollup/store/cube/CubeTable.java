@@ -28,13 +28,13 @@ record CubeTable(CubeSection section, int entry, int typeCode, Cuboid cuboid, lo
     return (cuboid.getId() << TYPE_BITS) | typeCode;
   }
 
-  List<Stripe> listStripes() {
+  List<RowGroup> listRowGroups() {
     IndexPage page = new IndexPage();
     page.load(section.file().getTrees(), section.pageOffset(), section.tableCount());
     page.selectEntry(entry);
-    List<Stripe> stripes = new ArrayList<>();
-    Stripe.collectStripes(page.getFile(), page, Region.Constant.ALL, stripes);
-    return stripes;
+    List<RowGroup> rowGroups = new ArrayList<>();
+    RowGroup.collectRowGroups(page.getFile(), page, Region.Constant.ALL, rowGroups);
+    return rowGroups;
   }
 
   int findAxis(DimensionGroup group) {

@@ -112,8 +112,8 @@ final class DeclaredTableBuilder {
       IntArray campaigns =
           findTranslation(translations.withSource(cube), 0, table.cuboid(), target);
       IntArray cells = findTranslation(translations, Cuboid.TIME_AXIS, table.cuboid(), target);
-      for (Stripe stripe : table.listStripes()) {
-        stripe.readLeaves(
+      for (RowGroup rowGroup : table.listRowGroups()) {
+        rowGroup.readLeaves(
             cube.getTrees(),
             _ -> true,
             batch,
@@ -165,7 +165,7 @@ final class DeclaredTableBuilder {
       }
       TreeNode root =
           TreeWriter.writeRoot(
-              TreeWriter.writeStripes(table, Box.UNBOUNDED, limits.getMaxLeafRows(), file), file);
+              TreeWriter.writeRowGroups(table, Box.UNBOUNDED, limits.getMaxLeafRows(), file), file);
       root.tag = CubeTable.createTag(typeCode, cuboid);
       roots.add(root);
     }

@@ -24,7 +24,7 @@ final class LeafReader {
   /** The scan's row at which each leaf of the page starts, and then the end of the last. */
   private int[] leafBounds = new int[1];
 
-  private Region stripeRegion = Region.Constant.ALL;
+  private Region rowGroupRegion = Region.Constant.ALL;
   private @Nullable Region[] leafRegions = new Region[0];
   private int leafCount;
   private int leaf;
@@ -53,7 +53,7 @@ final class LeafReader {
   @SuppressWarnings("ReferenceEquality")
   int seekRow(CubeScan newScan, int row) {
     if (newScan != scan || row < leafBounds[0] || row >= leafBounds[leafCount]) {
-      loadStripe(newScan, row);
+      loadRowGroup(newScan, row);
     }
     if (row < leafBounds[leaf] || row >= leafBounds[leaf + 1]) {
       leaf = row < leafBounds[leaf] ? 0 : leaf;
@@ -75,7 +75,7 @@ final class LeafReader {
   Region getRegion() {
     Region region = leafRegions[leaf];
     if (region == null) {
-      region = stripeRegion.restrictTo(page);
+      region = rowGroupRegion.restrictTo(page);
       leafRegions[leaf] = region;
     }
     return region;
@@ -172,23 +172,23 @@ final class LeafReader {
   }
 
   /** Loads the page of leaves that has row. */
-  private void loadStripe(CubeScan newScan, int row) {
+  private void loadRowGroup(CubeScan newScan, int row) {
     scan = null;
-    int stripeIndex = newScan.findStripe(row);
-    Stripe stripe = newScan.getStripe(stripeIndex);
-    leafCount = stripe.leafCount();
-    page.load(newScan.getFile(), stripe.pageOffset(), leafCount);
+    int rowGroupIndex = newScan.findRowGroup(row);
+    RowGroup rowGroup = newScan.getRowGroup(rowGroupIndex);
+    leafCount = rowGroup.leafCount();
+    page.load(newScan.getFile(), rowGroup.pageOffset(), leafCount);
     if (leafRegions.length < leafCount) {
       leafRegions = new Region[2 * leafCount];
       leafBounds = new int[2 * leafCount + 1];
     }
-    leafBounds[0] = newScan.getStartRow(stripeIndex);
+    leafBounds[0] = newScan.getStartRow(rowGroupIndex);
     for (int index = 0; index < leafCount; index++) {
       page.selectEntry(index);
       leafBounds[index + 1] = leafBounds[index] + (int) page.getRowCount();
       leafRegions[index] = null;
     }
-    stripeRegion = stripe.region();
+    rowGroupRegion = rowGroup.region();
     prefetchedLeafCount = CacheSampler.CUBES.shouldPrefetch() ? 0 : leafCount;
     leaf = 0;
     page.selectEntry(0);

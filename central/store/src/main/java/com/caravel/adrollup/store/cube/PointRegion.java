@@ -13,7 +13,7 @@ final class PointRegion implements Region {
   private static final int STRIDE = 2 * Cuboid.AXIS_COUNT;
 
   /** Testing a leaf against more points takes longer than reading it. */
-  private static final int MAX_STRIPE_POINT_COUNT = 256;
+  private static final int MAX_ROW_GROUP_POINT_COUNT = 256;
 
   /** For each point and axis, the lowest and the highest code that has its values. */
   private final int[] bounds;
@@ -86,7 +86,7 @@ final class PointRegion implements Region {
     int maxCount =
         entry.getHeight() == 0
             ? 0
-            : entry.getHeight() == 1 ? MAX_STRIPE_POINT_COUNT : Integer.MAX_VALUE;
+            : entry.getHeight() == 1 ? MAX_ROW_GROUP_POINT_COUNT : Integer.MAX_VALUE;
     int[] remaining = new int[0];
     int count = 0;
 

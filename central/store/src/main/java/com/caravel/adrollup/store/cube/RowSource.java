@@ -75,11 +75,11 @@ sealed interface RowSource {
   }
 
   /** A table that has been written. The translations of a read must be from the codes of file. */
-  record StoredRows(Cuboid cuboid, TreeFile file, List<Stripe> stripes, RowLayout layout)
+  record StoredRows(Cuboid cuboid, TreeFile file, List<RowGroup> rowGroups, RowLayout layout)
       implements RowSource {
     @Override
     public long countRows() {
-      return stripes.stream().mapToLong(Stripe::rowCount).sum();
+      return rowGroups.stream().mapToLong(RowGroup::rowCount).sum();
     }
 
     @Override
@@ -88,8 +88,8 @@ sealed interface RowSource {
       BoxSelector selector = new BoxSelector(translations, cuboid, target, box);
       Predicate<IndexPage> isNeeded = selector.createEntryFilter();
       CodeBatch batch = layout.createBatch(countRows());
-      for (Stripe stripe : stripes) {
-        stripe.readLeaves(
+      for (RowGroup rowGroup : rowGroups) {
+        rowGroup.readLeaves(
             file,
             isNeeded,
             batch,
@@ -114,7 +114,7 @@ sealed interface RowSource {
           rawScans.addAll(part.scans());
         } else {
           CubeFile cube = table.section().file();
-          new StoredRows(table.cuboid(), cube.getTrees(), table.listStripes(), layout)
+          new StoredRows(table.cuboid(), cube.getTrees(), table.listRowGroups(), layout)
               .readRows(target, box, translations.withSource(cube), consumer);
         }
       }

@@ -58,8 +58,8 @@ record SummedSection(List<Part> parts, List<TableScan> rawScans) {
       CubeTable table = Objects.requireNonNull(findTable(typeCode, Cuboid.ALL.getFirst()));
       CodeBatch batch = new CodeBatch(table.rowCount(), List.of());
       long[] eventCount = {0};
-      for (Stripe stripe : table.listStripes()) {
-        stripe.readLeaves(
+      for (RowGroup rowGroup : table.listRowGroups()) {
+        rowGroup.readLeaves(
             section.file().getTrees(),
             _ -> true,
             batch,

@@ -47,7 +47,7 @@ final class TableBuilder {
   private final RowLayout layout;
 
   /** The part of a table that one task builds. */
-  private record Part(Box box, double rowCount, List<TreeNode> stripes) {}
+  private record Part(Box box, double rowCount, List<TreeNode> rowGroups) {}
 
   private interface PartWriter {
     void writePart(int index, Part part) throws IOException;
@@ -159,11 +159,11 @@ final class TableBuilder {
     CubeFile cube = table.section().file();
     BoxSelector selector =
         new BoxSelector(translations.withSource(cube), plan.cuboid(), plan.cuboid(), part.box());
-    for (Stripe stripe : table.listStripes()) {
-      part.stripes()
+    for (RowGroup rowGroup : table.listRowGroups()) {
+      part.rowGroups()
           .add(
-              TreeWriter.copyStripe(
-                  cube.getTrees(), stripe, selector, layout, owner.getFile(plan)));
+              TreeWriter.copyRowGroup(
+                  cube.getTrees(), rowGroup, selector, layout, owner.getFile(plan)));
     }
   }
 
@@ -283,7 +283,7 @@ final class TableBuilder {
             }
             rows.sumRows(batch);
           });
-      boolean isWhole = part.stripes().isEmpty();
+      boolean isWhole = part.rowGroups().isEmpty();
       if (!plan.isTemporary() || !isWhole || !part.box().equals(Box.UNBOUNDED)) {
         writeRows(plan, rows, part);
       }
@@ -296,9 +296,9 @@ final class TableBuilder {
   private void writeRows(BuildPlan plan, CubeRows rows, Part part) {
     rows.releaseSlots();
     try {
-      part.stripes()
+      part.rowGroups()
           .addAll(
-              TreeWriter.writeStripes(
+              TreeWriter.writeRowGroups(
                   rows, part.box(), limits.getMaxLeafRows(), owner.getFile(plan)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -307,9 +307,9 @@ final class TableBuilder {
 
   private void finishTable(BuildPlan plan, List<Part> parts, @Nullable CubeRows rows)
       throws IOException {
-    List<TreeNode> stripes = parts.stream().flatMap(part -> part.stripes().stream()).toList();
+    List<TreeNode> rowGroups = parts.stream().flatMap(part -> part.rowGroups().stream()).toList();
     if (!plan.isTemporary()) {
-      TreeNode root = TreeWriter.writeRoot(stripes, owner.getFile(plan));
+      TreeNode root = TreeWriter.writeRoot(rowGroups, owner.getFile(plan));
       root.tag = CubeTable.createTag(typeCode, plan.cuboid());
       section.addTable(root);
     }
@@ -321,7 +321,7 @@ final class TableBuilder {
           new RowSource.StoredRows(
               plan.cuboid(),
               new TreeFile(owner.mapWrittenBytes(plan), layout.amounts()),
-              stripes.stream().map(Stripe::of).toList(),
+              rowGroups.stream().map(RowGroup::of).toList(),
               layout));
     }
   }

@@ -8,44 +8,44 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Arranges rows as a k-d tree, and encodes its leaves and stripes. Not thread-safe. */
+/** Arranges rows as a k-d tree, and encodes its leaves and row groups. Not thread-safe. */
 final class TreeWriter {
   private static final int SAMPLE_COUNT = 31;
 
   private final ByteOutput output = new ByteOutput();
   private final CodeBatch batch;
   private final long[] values;
-  private final List<TreeNode> stripes = new ArrayList<>();
+  private final List<TreeNode> rowGroups = new ArrayList<>();
 
   private TreeWriter(CodeBatch batch) {
     this.batch = batch;
     values = new long[batch.types.length];
   }
 
-  /** Reorders rows, appends them to file, and returns their stripes. Threads may share file. */
-  static List<TreeNode> writeStripes(
+  /** Reorders rows, appends them to file, and returns their row groups. Threads may share file. */
+  static List<TreeNode> writeRowGroups(
       CubeRows rows, Box box, int maxLeafRowCount, DataFileWriter file) throws IOException {
     TreeWriter writer = new TreeWriter(rows.getLayout().createBatch(rows.size()));
     if (rows.size() > 0) {
       writer.writeNode(rows, 0, rows.size(), box, maxLeafRowCount, null);
     }
-    return writer.drainStripes(file);
+    return writer.drainRowGroups(file);
   }
 
   /**
-   * Appends the leaves of a stripe of source to file, with the codes of translations, and returns
-   * the new stripe. Translations keep the order of codes, so the leaves still form a k-d tree.
+   * Appends the leaves of a row group of source to file, with the codes of translations, and returns
+   * the new row group. Translations keep the order of codes, so the leaves still form a k-d tree.
    */
-  static TreeNode copyStripe(
+  static TreeNode copyRowGroup(
       TreeFile source,
-      Stripe stripe,
+      RowGroup rowGroup,
       BoxSelector translations,
       RowLayout layout,
       DataFileWriter file)
       throws IOException {
-    TreeWriter writer = new TreeWriter(layout.createBatch(stripe.rowCount()));
+    TreeWriter writer = new TreeWriter(layout.createBatch(rowGroup.rowCount()));
     List<TreeNode> leaves = new ArrayList<>();
-    stripe.readLeaves(
+    rowGroup.readLeaves(
         source,
         _ -> true,
         writer.batch,
@@ -53,15 +53,15 @@ final class TreeWriter {
           translations.selectRows(writer.batch);
           leaves.add(writer.writeBatch());
         });
-    writer.stripes.add(TreeNode.writePage(leaves, 0, writer.output));
-    return writer.drainStripes(file).getFirst();
+    writer.rowGroups.add(TreeNode.writePage(leaves, 0, writer.output));
+    return writer.drainRowGroups(file).getFirst();
   }
 
-  /** Appends the pages above stripes to file, which threads may share, and returns their root. */
-  static TreeNode writeRoot(List<TreeNode> stripes, DataFileWriter file) throws IOException {
+  /** Appends the pages above row groups to file, which threads may share, and returns their root. */
+  static TreeNode writeRoot(List<TreeNode> rowGroups, DataFileWriter file) throws IOException {
     ByteOutput pages = new ByteOutput();
     synchronized (file) {
-      TreeNode root = TreeNode.writeUpperLevels(stripes, file.getPosition(), pages);
+      TreeNode root = TreeNode.writeUpperLevels(rowGroups, file.getPosition(), pages);
       pages.drainTo(file);
       return root;
     }
@@ -74,15 +74,15 @@ final class TreeWriter {
     return writer.output.getLength();
   }
 
-  private List<TreeNode> drainStripes(DataFileWriter file) throws IOException {
+  private List<TreeNode> drainRowGroups(DataFileWriter file) throws IOException {
     synchronized (file) {
-      stripes.forEach(stripe -> stripe.offset += file.getPosition());
+      rowGroups.forEach(rowGroup -> rowGroup.offset += file.getPosition());
       output.drainTo(file);
     }
-    return stripes;
+    return rowGroups;
   }
 
-  /** Writes the rows [start, end), and adds their leaves to those of the current stripe, if any. */
+  /** Writes the rows [start, end), and adds their leaves to those of the current row group, if any. */
   private void writeNode(
       CubeRows rows,
       int start,
@@ -91,10 +91,10 @@ final class TreeWriter {
       int maxLeafRowCount,
       @Nullable List<TreeNode> leaves) {
     if (leaves == null
-        && end - start <= maxLeafRowCount * (Stripe.MAX_ROW_COUNT / PackedColumn.MAX_VALUE_COUNT)) {
-      List<TreeNode> stripeLeaves = new ArrayList<>();
-      writeNode(rows, start, end, box, maxLeafRowCount, stripeLeaves);
-      stripes.add(TreeNode.writePage(stripeLeaves, 0, output));
+        && end - start <= maxLeafRowCount * (RowGroup.MAX_ROW_COUNT / PackedColumn.MAX_VALUE_COUNT)) {
+      List<TreeNode> rowGroupLeaves = new ArrayList<>();
+      writeNode(rows, start, end, box, maxLeafRowCount, rowGroupLeaves);
+      rowGroups.add(TreeNode.writePage(rowGroupLeaves, 0, output));
     } else if (leaves != null && end - start <= maxLeafRowCount) {
       leaves.add(writeLeaf(rows, start, end));
     } else {

@@ -76,7 +76,7 @@ final class Archiver {
       compactor.recheckRetention();
     }
     for (List<Partition> day : version.getDays(rawFloorMs, Long.MAX_VALUE).values()) {
-      if (compactor.isSettled(day.getFirst().getDayStartMs())) {
+      if (compactor.isFullyCompacted(day.getFirst().getDayStartMs())) {
         Optional<CompletableFuture<Boolean>> result =
             policy
                 .selectPurge(day)

@@ -171,7 +171,7 @@ final class Compactor {
   }
 
   /** Returns whether the day has no job, and will get none until it changes. */
-  boolean isSettled(long dayStartMs) {
+  boolean isFullyCompacted(long dayStartMs) {
     return !activityByDay.containsKey(dayStartMs) && !state.getQuarantine().isDamaged(dayStartMs);
   }
 

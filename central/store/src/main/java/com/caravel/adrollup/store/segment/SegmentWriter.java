@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Merges runs into segment files, cancelling retractions against the rows that they retract. Its
- * memory is one stripe of the table, one block per run and the filter.
+ * memory is one row group of the table, one block per run and the filter.
  */
 public final class SegmentWriter {
   private final Dictionary dictionary;

@@ -71,7 +71,7 @@ class TableTest {
   }
 
   @Test
-  void findsKeysOfSkewedDistributionAcrossStripes() throws IOException {
+  void findsKeysOfSkewedDistributionAcrossRowGroups() throws IOException {
     long[] keys =
         random
             .doubles(70_000)

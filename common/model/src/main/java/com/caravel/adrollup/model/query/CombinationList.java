@@ -39,7 +39,7 @@ public final class CombinationList {
     leaves =
         IntStream.range(0, dimensionCount)
             .mapToObj(
-                index -> uniteLeaves(alternatives.stream().map(all -> all.get(index)).toList()))
+                index -> mergeLeaves(alternatives.stream().map(all -> all.get(index)).toList()))
             .toList();
     multipliers = new long[dimensionCount];
     for (int index = 0; index < dimensionCount; index++) {
@@ -119,7 +119,7 @@ public final class CombinationList {
         .reduce(1, (a, b) -> a * b);
   }
 
-  private static Filter.Leaf uniteLeaves(List<Filter.Leaf> leaves) {
+  private static Filter.Leaf mergeLeaves(List<Filter.Leaf> leaves) {
     Dimension dimension = leaves.getFirst().dimension();
     return dimension.isNumeric()
         ? new Filter.IdIn(

@@ -101,12 +101,12 @@ final class OutboundConnection extends Connection {
   @Override
   void checkLiveness() throws IOException {
     // The count outlives requests that time out, so short timeouts cannot hide a dead connection.
-    int silentTicks = unansweredTicks == 0 ? 0 : Math.min(unansweredTicks++, ticksSinceRead);
-    if (silentTicks > SILENCE_LIMIT_TICKS) {
+    int unresponsiveTicks = unansweredTicks == 0 ? 0 : Math.min(unansweredTicks++, ticksSinceRead);
+    if (unresponsiveTicks > SILENCE_LIMIT_TICKS) {
       throw new IOException(
           "It sent nothing for %d ms".formatted(SILENCE_LIMIT_TICKS * limits.tickMs()));
     }
-    if (silentTicks >= PING_AFTER_TICKS || ticksSinceWrite >= KEEPALIVE_TICKS) {
+    if (unresponsiveTicks >= PING_AFTER_TICKS || ticksSinceWrite >= KEEPALIVE_TICKS) {
       expectAnswer();
       sendSignal(Frame.Type.PING);
     }

@@ -43,7 +43,7 @@ public record DeclareGroupLost(String groupName, String reason) implements Topol
     Coverage recoverable =
         assessment
             .getHeldByAllShards()
-            .union(observation.uniteInventories(group, ClusterObservation.SiteNode::stored))
+            .union(observation.unionInventories(group, ClusterObservation.SiteNode::stored))
             .difference(topology.getLostCoverage());
     wait = assessment.awaitDurable(topology.getActiveShards(), recoverable);
     if (wait != null) {
@@ -52,7 +52,7 @@ public record DeclareGroupLost(String groupName, String reason) implements Topol
     Coverage lost =
         assessment
             .getHeldByAnyShard()
-            .union(observation.uniteInventories(group, ClusterObservation.SiteNode::released))
+            .union(observation.unionInventories(group, ClusterObservation.SiteNode::released))
             .difference(recoverable)
             .difference(topology.getLostCoverage());
     return new Step.Publish(

@@ -36,14 +36,14 @@ public record DeclareRangesLost(String groupName, Coverage ranges, String reason
             group.nodes(),
             observation::isReachable,
             "answer, in case the batches are stored there");
-    Coverage stored = observation.uniteInventories(group, ClusterObservation.SiteNode::stored);
+    Coverage stored = observation.unionInventories(group, ClusterObservation.SiteNode::stored);
     return wait != null
         ? wait
         : declareLoss(
             observation,
             group.site(),
             stored.union(
-                observation.uniteInventories(group, ClusterObservation.SiteNode::released)),
+                observation.unionInventories(group, ClusterObservation.SiteNode::released)),
             stored);
   }
 

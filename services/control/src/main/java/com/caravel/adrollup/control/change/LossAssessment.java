@@ -61,7 +61,7 @@ record LossAssessment(ClusterObservation observation, String groupName) {
     SiteGroup group = topology.getGroup(groupName);
     Coverage listed =
         observation
-            .uniteInventories(group, node -> node.stored().union(node.released()))
+            .unionInventories(group, node -> node.stored().union(node.released()))
             .union(topology.getLostCoverage());
     Coverage mirrored = getHeldByAllShards().difference(listed);
     Step wait = awaitReplicas();

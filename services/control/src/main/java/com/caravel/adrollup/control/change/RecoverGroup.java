@@ -86,7 +86,7 @@ public record RecoverGroup(String groupName) implements TopologyChange {
     }
     Coverage stored =
         RetiredLog.selectRecoverable(
-            topology, observation.uniteInventories(group, ClusterObservation.SiteNode::stored));
+            topology, observation.unionInventories(group, ClusterObservation.SiteNode::stored));
     TopologyBuilder builder = new TopologyBuilder(topology);
     DataLoss loss = findGroupLoss(topology);
     if (loss != null && !loss.ranges().intersection(stored).isEmpty()) {
@@ -119,7 +119,7 @@ public record RecoverGroup(String groupName) implements TopologyChange {
         && loss.ranges().isEmpty()
         && observation.hasQuorum(group)
         && coverage.containsAll(
-            observation.uniteInventories(group, ClusterObservation.SiteNode::released))) {
+            observation.unionInventories(group, ClusterObservation.SiteNode::released))) {
       builder.removeDataLoss(loss);
       description += ", and withdrawing its loss, because every acknowledged batch is recovered";
     }

@@ -53,10 +53,10 @@ public record RetireGroup(String groupName, @Nullable String destroyedNode)
       return new Step.Wait(
           "Waiting for two caught-up nodes with trusted disks in group " + groupName);
     }
-    Coverage released = observation.uniteInventories(group, ClusterObservation.SiteNode::released);
+    Coverage released = observation.unionInventories(group, ClusterObservation.SiteNode::released);
     long unreleasedCount =
         observation
-            .uniteInventories(group, ClusterObservation.SiteNode::stored)
+            .unionInventories(group, ClusterObservation.SiteNode::stored)
             .difference(released)
             .difference(observation.topology().getLostCoverage())
             .getBatchCount();

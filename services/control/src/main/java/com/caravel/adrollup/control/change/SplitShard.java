@@ -130,7 +130,7 @@ public record SplitShard(int shardId, List<NodeSpec> nodes) implements TopologyC
     Coverage required =
         topology.groups().stream()
             .map(
-                group -> observation.uniteInventories(group, ClusterObservation.SiteNode::released))
+                group -> observation.unionInventories(group, ClusterObservation.SiteNode::released))
             .reduce(Coverage.EMPTY, Coverage::union)
             .difference(topology.getLostCoverage())
             .union(observation.getCoverage(parent));

@@ -219,7 +219,7 @@ public final class SliceCommand implements Callable<Integer> {
         Files.createFile(loadedFile);
       }
       System.err.printf("%tT %s: loaded%n", LocalTime.now(ZoneOffset.UTC), name);
-      ClusterMetrics metrics = run.waitUntilSettled();
+      ClusterMetrics metrics = run.waitUntilIdle();
       System.err.printf("%tT %s: sealed and built%n", LocalTime.now(ZoneOffset.UTC), name);
       result =
           new Result(

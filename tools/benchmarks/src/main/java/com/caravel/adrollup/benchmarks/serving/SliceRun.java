@@ -83,16 +83,16 @@ final class SliceRun {
   /**
    * Waits until the closed days are sealed and all tables are verified, and returns the metrics.
    */
-  ClusterMetrics waitUntilSettled() throws IOException, InterruptedException, TimeoutException {
+  ClusterMetrics waitUntilIdle() throws IOException, InterruptedException, TimeoutException {
     Instant deadline = Instant.now().plus(TIMEOUT);
     client.waitUntilCompacted(TIMEOUT);
     for (int idleCount = 0; ; Thread.sleep(IDLE_DURATION.dividedBy(2))) {
       ClusterMetrics metrics = client.readMetrics(NodeRole.CENTRAL);
-      boolean isSettled =
+      boolean isIdle =
           metrics.getSum("adrollup_sealed_days")
                   >= (days.dayCount - OPEN_DAY_COUNT) * (double) metrics.pages().size()
               && metrics.getSum("adrollup_serving_pending_builds") == 0;
-      idleCount = isSettled ? idleCount + 1 : 0;
+      idleCount = isIdle ? idleCount + 1 : 0;
       if (idleCount == 2) {
         return metrics;
       } else if (Instant.now().isAfter(deadline)) {

@@ -7,14 +7,14 @@ import java.util.function.Predicate;
 /**
  * Up to {@link #MAX_ROW_COUNT} adjacent rows of a table: some leaves, followed by their page.
  *
- * @param region the part of a scan's region that the stripe's bounds do not decide
+ * @param region the part of a scan's region that the row group's bounds do not decide
  */
-record Stripe(
+record RowGroup(
     long pageOffset, int leafCount, int rowCount, int lowCell, int highCell, Region region) {
   static final int MAX_ROW_COUNT = 1 << 15;
 
-  static Stripe of(TreeNode page) {
-    return new Stripe(
+  static RowGroup of(TreeNode page) {
+    return new RowGroup(
         page.offset,
         page.entryCount,
         (int) page.rowCount,
@@ -23,9 +23,9 @@ record Stripe(
         Region.Constant.ALL);
   }
 
-  /** Adds the stripes that intersect region, under the selected entry of parent, to target. */
-  static void collectStripes(
-      TreeFile source, IndexPage parent, Region region, List<Stripe> target) {
+  /** Adds the row groups that intersect region, under the selected entry of parent, to target. */
+  static void collectRowGroups(
+      TreeFile source, IndexPage parent, Region region, List<RowGroup> target) {
     Region remaining = region.restrictTo(parent);
     if (remaining == Region.Constant.NONE) {
       return;
@@ -33,7 +33,7 @@ record Stripe(
     int entryCount = parent.getChildEntryCount();
     if (parent.getHeight() == 1) {
       target.add(
-          new Stripe(
+          new RowGroup(
               parent.getChildOffset(),
               entryCount,
               (int) parent.getRowCount(),
@@ -46,7 +46,7 @@ record Stripe(
     page.load(source, parent.getChildOffset(), entryCount);
     for (int entry = 0; entry < entryCount; entry++) {
       page.selectEntry(entry);
-      collectStripes(source, page, remaining, target);
+      collectRowGroups(source, page, remaining, target);
     }
   }
 
@@ -84,13 +84,13 @@ record Stripe(
     }
   }
 
-  /** Returns this stripe without its rows outside the time cells [startCell, endCell). */
-  Stripe restrictToCells(int startCell, int endCell) {
+  /** Returns this row group without its rows outside the time cells [startCell, endCell). */
+  RowGroup restrictToCells(int startCell, int endCell) {
     if (lowCell >= startCell && highCell < endCell) {
       return this;
     }
     Region cells = new Region.Ranges(Cuboid.TIME_AXIS, new int[] {startCell, endCell}, 0, 2);
-    return new Stripe(
+    return new RowGroup(
         pageOffset,
         leafCount,
         rowCount,
