@@ -9,7 +9,6 @@ import com.caravel.adrollup.store.column.TableLocation;
 import com.caravel.adrollup.store.column.TableWriter;
 import com.caravel.adrollup.store.dictionary.CodeMapping;
 import com.caravel.adrollup.store.dictionary.Dictionary;
-import com.caravel.adrollup.store.dictionary.ValueOrder;
 import com.caravel.adrollup.store.file.IntArray;
 import com.caravel.adrollup.store.file.IntArraySorter;
 import com.caravel.adrollup.store.file.SpillArena;
@@ -99,19 +98,42 @@ final class LevelCodes {
   /** Sets the arrays of level. The indexes of tuples are in order, sorted by digits. */
   private void numberLevel(int level, IntArray tuples, List<IntArray> digits, IntArray order)
       throws IOException {
-    List<IntUnaryOperator> readers =
-        digits.stream().<IntUnaryOperator>map(digit -> digit::get).toList();
-    codesByRank[level] = arena.allocateArray(tuples.getLength());
+    IntArray[] columns = digits.toArray(IntArray[]::new);
+    int[] previousDigits = new int[columns.length];
+    IntArray codes = arena.allocateArray(tuples.getLength());
     IntArray levelTuples = arena.allocateArray(tuples.getLength());
     int codeCount = 0;
-    for (int position = 0; position < order.getLength(); position++) {
-      int index = order.get(position);
-      if (position == 0 || DigitSorter.compareItems(readers, order.get(position - 1), index) != 0) {
-        levelTuples.set(codeCount++, tuples.get(index));
+    // Each step is a loop of its own over a batch, so that its cache misses overlap.
+    for (int start = 0; start < order.getLength(); start += BATCH_SIZE) {
+      int[] indexes = order.copyRange(start, Math.min(order.getLength(), start + BATCH_SIZE));
+      int[] differences = new int[indexes.length];
+      differences[0] = start == 0 ? 1 : 0;
+      for (int column = 0; column < columns.length; column++) {
+        int[] values = gatherValues(columns[column], indexes);
+        differences[0] |= values[0] ^ previousDigits[column];
+        for (int position = 1; position < values.length; position++) {
+          differences[position] |= values[position] ^ values[position - 1];
+        }
+        previousDigits[column] = values[values.length - 1];
       }
-      codesByRank[level].set(ranksByIndex.get(index), codeCount - 1);
+      int[] batchTuples = gatherValues(tuples, indexes);
+      int[] ranks = gatherValues(ranksByIndex, indexes);
+      for (int position = 0; position < indexes.length; position++) {
+        if (differences[position] != 0) {
+          levelTuples.set(codeCount++, batchTuples[position]);
+        }
+        codes.set(ranks[position], codeCount - 1);
+      }
     }
-    tuplesByLevel[level] = arena.truncateArray(levelTuples, codeCount);
+    codesByRank[level] = codes;
+
+tuplesByLevel[level] = arena.truncateArray(levelTuples, codeCount);
+  }
+
+  private static int[] gatherValues(IntArray values, int[] indexes) {
+    int[] result = indexes.clone();
+    values.translateCodes(result, result.length);
+    return result;
   }
 
   /** Replaces the store's tuple codes in codes[0, count) by their codes on the last level. */
@@ -204,22 +226,14 @@ final class LevelCodes {
     return result;
   }
 
-  /** Returns the indexes of the distinct codes in the order of their values. */
-  private static int[] sortValues(Dictionary dictionary, Dimension dimension, int[] codes) {
-    return dimension.isNumeric()
-        ? DigitSorter.sortItems(
-            codes.length,
-            DigitSorter.createLongDigits(item -> dictionary.getLong(dimension, codes[item])),
-            codes.length)
-        : ValueOrder.sortTexts(codes.length, item -> dictionary.getUtf8(dimension, codes[item]));
-  }
+  
 
-  /** Returns, for each of tuples, the rank of its value of dimension among those that are used. */
+/** Returns, for each of tuples, the rank of its value of dimension among those that are used. */
   private IntArray rankValues(
       Dictionary dictionary, Dimension dimension, IntArray tuples, boolean sortsValues)
       throws IOException {
     CodeMapping valueRanks =
-        sortsValues ? dictionary.findValueRanks(dimension, tuples.getLength()) : null;
+        sortsValues ? dictionary.findValueRanks(dimension) : null;
     IntArray result = arena.allocateArray(tuples.getLength());
     CodeSet usedCodes = new CodeSet(dictionary.getValueCount(dimension));
     transformBatches(
@@ -235,7 +249,7 @@ final class LevelCodes {
     IntArray members = usedCodes.finishSet(arena);
     transformBatches(result, result, codes -> usedCodes.convertToIndexes(codes, codes.length));
     if (sortsValues && valueRanks == null) {
-      int[] order = sortValues(dictionary, dimension, members.copyRange(0, members.getLength()));
+      int[] order = PrefixOrder.sortValues(dictionary, dimension, members.copyRange(0, members.getLength()));
       int[] ranks = new int[order.length];
       for (int rank = 0; rank < order.length; rank++) {
         ranks[order[rank]] = rank;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** An off-heap {@link Column}, to which one thread at a time adds tuples. */
 final class AppendableColumn implements Column {
   final ByteDictionary values;
-  final ValueOrder order = new ValueOrder(this);
+  
 
   private final boolean sharesValues;
 

@@ -208,18 +208,14 @@ public final class Dictionary implements StoreDictionary {
   }
 
   /**
-   * Returns the function from a value code to its position in the order of the present values, or
-   * null if sorting usedCount of them costs less. Blocks.
+   * Returns the function from a value code to its position in the order of the values, or null if
+   * the dictionary is not immutable.
    */
-  public @Nullable CodeMapping findValueRanks(Dimension dimension, int usedCount) {
-    return switch (getColumn(dimension)) {
-      case MappedColumn column -> column.ranksByCode;
-      case AppendableColumn column ->
-          dimension.isNumeric() ? null : column.order.findRanks(usedCount);
-    };
+  public @Nullable CodeMapping findValueRanks(Dimension dimension) {
+    return getColumn(dimension) instanceof MappedColumn column ? column.ranksByCode : null;
   }
 
-  /**
+/**
    * Moves the dictionary to a new, durable file, unless it is immutable already. All codes keep
    * their meaning, and readers may go on meanwhile, but no tuple may be added any more. Blocks.
    */
