@@ -1,4 +1,5 @@
 package com.caravel.adrollup.store.segment;
+import static com.caravel.adrollup.store.segment.IdentityFilter.BLOCK_WORD_COUNT;
 
 import static com.caravel.adrollup.store.segment.IdentityFilter.LINE_WORD_COUNT;
 
@@ -21,7 +22,13 @@ import org.jspecify.annotations.Nullable;
  * so that each cache line is loaded once for several rows. Not thread-safe.
  */
 final class FilterBuilder {
-  private static final int ROWS_PER_WORD = 4;
+  private static final int ROWS_PER_BLOCK = 16;
+
+  /**
+   * A bucket gets twice the blocks, up to this many. The few late rows between a segment's dense
+   * ranges are probed as often as those ranges, and then cause a twentieth of the false matches.
+   */
+  private static final int MAX_SPARSE_BLOCK_COUNT = 8;
 
   /** A filter has up to one bucket for this many rows. */
   private static final int MIN_ROWS_PER_BUCKET = 256;
@@ -38,7 +45,7 @@ final class FilterBuilder {
 
   private final long[] words;
 
-  /** By part, entries of the form {@code (word index << 32) | low half of the hash}. */
+  /** By part, entries of the form {@code (block's first word << 32) | low half of the hash}. */
   private final long[] pendingEntries;
 
   private final int[] pendingCounts = new int[1 << PART_BITS];
@@ -62,10 +69,15 @@ final class FilterBuilder {
     bounds = new int[getBucket(startMs + spanMs) + 2];
     countRows(runs);
     for (int bucket = 1; bucket < bounds.length; bucket++) {
-      bounds[bucket] =
-          bounds[bucket - 1] + Math.ceilDiv(bounds[bucket], ROWS_PER_WORD * rowDivisor);
+      int rowCount = Math.ceilDiv(bounds[bucket], rowDivisor);
+      int blockCount =
+          Math.max(
+              Math.ceilDiv(rowCount, ROWS_PER_BLOCK),
+              Math.min(Math.ceilDiv(rowCount, ROWS_PER_BLOCK / 2), MAX_SPARSE_BLOCK_COUNT));
+      bounds[bucket] = bounds[bucket - 1] + blockCount * BLOCK_WORD_COUNT;
     }
-    words = new long[bounds[bounds.length - 1]];
+
+words = new long[bounds[bounds.length - 1]];
     partShift = Math.max(0, BitPacking.getBitWidth(words.length) - PART_BITS);
     partCapacity = words.length / pendingCounts.length + 1;
     pendingEntries = new long[pendingCounts.length * partCapacity];
@@ -99,7 +111,7 @@ final class FilterBuilder {
       int bucket = getBucket(rows.getTimeMs(row));
       int word =
           bounds[bucket]
-              + IdentityFilter.getWordIndex(hashes[row], bounds[bucket + 1] - bounds[bucket]);
+              + IdentityFilter.findWideBlock(hashes[row], bounds[bucket + 1] - bounds[bucket]);
       int part = word >>> partShift;
       pendingEntries[part * partCapacity + pendingCounts[part]] =
           ((long) word << Integer.SIZE) | (hashes[row] & 0xFFFFFFFFL);
@@ -148,7 +160,9 @@ final class FilterBuilder {
     int start = part * partCapacity;
     for (int index = start, end = start + pendingCounts[part]; index < end; index++) {
       long entry = pendingEntries[index];
-      words[(int) (entry >>> Integer.SIZE)] |= IdentityFilter.getMask(entry);
+      for (int word = 0; word < BLOCK_WORD_COUNT; word++) {
+        words[(int) (entry >>> Integer.SIZE) + word] |= IdentityFilter.getMask(entry, word);
+      }
     }
     pendingCounts[part] = 0;
   }

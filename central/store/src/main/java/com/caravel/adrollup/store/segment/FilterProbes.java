@@ -32,7 +32,8 @@ public final class FilterProbes {
   private byte[] lines = new byte[LINE_BYTES];
   private long[] timesMs = {};
   private long[] hashes = {};
-  private long[] masks = {};
+  private long[] firstMasks = {};
+private long[] secondMasks = {};
   private int[] candidates = {};
   private int probeCount;
   private int queuedCount;
@@ -43,12 +44,12 @@ public final class FilterProbes {
     timesMs = ascendingTimesMs;
     hashes = probeHashes;
     probeCount = count;
-    if (masks.length < count) {
-      masks = new long[count];
+    if (candidates.length < count) { firstMasks = new long[count]; secondMasks = new long[count];
       candidates = new int[count];
     }
     for (int probe = 0; probe < count; probe++) {
-      masks[probe] = IdentityFilter.getMask(hashes[probe]);
+      firstMasks[probe] = IdentityFilter.getMask(hashes[probe], 0);
+secondMasks[probe] = IdentityFilter.getMask(hashes[probe], 1);
     }
   }
 
@@ -76,7 +77,7 @@ public final class FilterProbes {
       if (wordCount == 0) {
         continue;
       }
-      if (end - first >= MIN_BULK_COUNT
+      if (filter.hasWideBlocks() && end - first >= MIN_BULK_COUNT
           && wordCount / LINE_WORD_COUNT <= MIN_BULK_COUNT * (end - first)) {
         testBucket(filter, firstWord, wordCount, first, end, condition);
         continue;
@@ -85,7 +86,7 @@ public final class FilterProbes {
         if (condition.test(probe)) {
           queuedProbes[queuedCount] = probe;
           queuedWords[queuedCount++] =
-              firstWord + IdentityFilter.getWordIndex(hashes[probe], wordCount);
+              firstWord + filter.findBlock(hashes[probe], wordCount);
           if (queuedCount == PREFETCH_COUNT) {
             testQueuedProbes(filter);
           }
@@ -131,35 +132,38 @@ public final class FilterProbes {
     for (int probe = findMatch(skippedWords, wordCount, start, end);
         probe < end;
         probe = findMatch(skippedWords, wordCount, probe + 1, end)) {
-      if (condition.test(probe)) {
-        candidates[candidateCount++] = probe;
+      int block = skippedWords + IdentityFilter.findWideBlock(hashes[probe], wordCount);
+if (filter.testBlock(lines, block, hashes[probe]) && condition.test(probe)) { candidates[candidateCount++] = probe;
       }
     }
   }
 
-  /** Returns the first probe in [start, end) whose bits the bucket in lines has, or else end. */
+  /**
+   * Returns the first probe in [start, end) whose bits the first two words of its block in lines have,
+   * or else end. That rejects 97% of the absent hashes.
+   */
   private int findMatch(int skippedWords, int wordCount, int start, int end) {
     byte[] bytes = lines;
-    long[] probeHashes = hashes;
-    long[] probeMasks = masks;
     for (int probe = start; probe < end; probe++) {
-      int word = skippedWords + IdentityFilter.getWordIndex(probeHashes[probe], wordCount);
-      if ((~LittleEndian.getLong(bytes, word * Long.BYTES) & probeMasks[probe]) == 0) {
+      int position = (skippedWords + IdentityFilter.findWideBlock(hashes[probe], wordCount)) * Long.BYTES;
+      if (((~LittleEndian.getLong(bytes, position) & firstMasks[probe])
+              | (~LittleEndian.getLong(bytes, position + Long.BYTES) & secondMasks[probe]))
+          == 0) {
         return probe;
       }
     }
     return end;
   }
 
-  private void testQueuedProbes(IdentityFilter filter) {
+private void testQueuedProbes(IdentityFilter filter) {
     if (queuedCount > 0) {
       filter.prefetchWords(queuedWords, queuedCount, scratchOffsets, scratchWords);
     }
     for (int index = 0; index < queuedCount; index++) {
       filter.readLines(queuedWords[index] / LINE_WORD_COUNT, 1, lines);
-      long word = LittleEndian.getLong(lines, queuedWords[index] % LINE_WORD_COUNT * Long.BYTES);
-      if ((~word & masks[queuedProbes[index]]) == 0) {
-        candidates[candidateCount++] = queuedProbes[index];
+      if (filter.testBlock(lines, queuedWords[index] % LINE_WORD_COUNT, hashes[queuedProbes[index]])) {
+
+candidates[candidateCount++] = queuedProbes[index];
       }
     }
     queuedCount = 0;

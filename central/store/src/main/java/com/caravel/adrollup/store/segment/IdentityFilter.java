@@ -1,4 +1,5 @@
 package com.caravel.adrollup.store.segment;
+import com.caravel.adrollup.store.column.LittleEndian;
 
 import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.store.column.BlockCache;
@@ -12,17 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A segment's Bloom filter over identity hashes, which may also have the body hashes of superseded
- * rows. It takes about 2.15 bytes per row, and a probe tests one little-endian 64-bit word.
- * Thread-safe.
+ * rows. It takes about 2.2 bytes per row, and accepts about one absent hash in 800. Thread-safe.
  *
- * <p>Each of the {@link FilterBuckets} has consecutive words, so the probes of a short range of
- * time read a small part of the filter. An identity sets one bit in each of the low seven bytes of
- * a word of its bucket. The words are followed by the int32 CRC-32C of each <em>line</em> of eight
- * words. Every read verifies its lines, because a bit lost to corruption would let a duplicate be
- * counted twice.
+ * <p>Each of the {@link FilterBuckets} has consecutive little-endian 64-bit words, so the probes of a
+ * short range of time read a small part of the filter. A hash sets one bit in each half of the four
+ * words of a <em>block</em> of its bucket. In format version 5, the only bucket has blocks of one
+ * word, and a hash sets one bit in each of its low seven bytes.
+ *
+ * <p>The words are followed by the int32 CRC-32C of each <em>line</em> of eight words. Every read
+ * verifies its lines, because a bit lost to corruption would let a duplicate be counted twice.
  */
+
 public final class IdentityFilter {
-  static final int LINE_WORD_COUNT = 8;
+  static final int BLOCK_WORD_COUNT = 4;
+static final int LINE_WORD_COUNT = 8;
   static final int LINE_BYTES = LINE_WORD_COUNT * Long.BYTES;
 
   static final int LOADS_PER_WORD = 3;
@@ -30,16 +34,13 @@ public final class IdentityFilter {
   /** Reading one bucket's bounds from the file costs as much as decoding this many in sequence. */
   private static final int BUCKETS_PER_READ = 128;
 
-  /** For each 9-bit number, three bytes with one set bit each. */
-  private static final int[] MASKS =
-      IntStream.range(0, 1 << 9)
-          .map(bits -> (1 << (bits & 7)) | (0x100 << ((bits >> 3) & 7)) | (0x10000 << (bits >> 6)))
-          .toArray();
+  
 
-  private final ByteSource source;
+private final ByteSource source;
   private final long offset;
   private final int wordCount;
   private final long checksumOffset;
+private final boolean hasWideBlocks;
   private final @Nullable FilterBuckets buckets;
   private final CachedCopy<int[]> bucketBounds;
 
@@ -47,8 +48,8 @@ public final class IdentityFilter {
       ByteSource source,
       long offset,
       int wordCount,
-      long checksumOffset,
-      @Nullable FilterBuckets buckets) {
+      long checksumOffset, boolean hasWideBlocks, @Nullable FilterBuckets buckets) {
+this.hasWideBlocks = hasWideBlocks;
     this.source = source;
     this.offset = offset;
     this.wordCount = wordCount;
@@ -61,19 +62,46 @@ public final class IdentityFilter {
             (long) Integer.BYTES * boundCount, boundCount / BUCKETS_PER_READ, this::readAllBounds);
   }
 
-  /** Returns the index of the word of hash among the bucketWordCount words of its bucket. */
-  static int getWordIndex(long hash, int bucketWordCount) {
-    return (int) (((hash >>> Integer.SIZE) * bucketWordCount) >>> Integer.SIZE);
+  /** Returns the first word of the block of hash, among the bucketWordCount words of its bucket. */
+  static int findWideBlock(long hash, int bucketWordCount) {
+    return scaleHash(hash, bucketWordCount) & -BLOCK_WORD_COUNT;
   }
 
-  /** Returns the bits that hash sets in its word. They depend on its low 21 bits alone. */
-  static long getMask(long hash) {
-    return MASKS[(int) hash & 0x1FF]
-        | ((long) MASKS[(int) (hash >>> 9) & 0x1FF] << 24)
-        | ((1L << 48) << ((hash >>> 18) & 7));
+  /** Returns the bits that hash sets in one word of its block. They depend on its low half alone. */
+  static long getMask(long hash, int word) {
+    long bits = ((hash & 0xFFFFFFFFL) * 0x9E3779B97F4A7C15L) >>> (54 - 10 * word);
+    return (1L << (bits & 31)) | ((1L << Integer.SIZE) << ((bits >>> 5) & 31));
   }
 
-  /** Returns the first time after the bucket of timeMs. */
+  boolean hasWideBlocks() {
+    return hasWideBlocks;
+  }
+
+  /** Works like {@link #findWideBlock} for the blocks of this filter. */
+  int findBlock(long hash, int bucketWordCount) {
+    return hasWideBlocks ? findWideBlock(hash, bucketWordCount) : scaleHash(hash, bucketWordCount);
+  }
+
+  /** Returns whether the block that starts at word firstWord of lines has the bits of hash. */
+  boolean testBlock(byte[] lines, int firstWord, long hash) {
+    long missingBits = 0;
+    if (hasWideBlocks) {
+      for (int word = 0; word < BLOCK_WORD_COUNT; word++) {
+        missingBits |= ~LittleEndian.getLong(lines, (firstWord + word) * Long.BYTES) & getMask(hash, word);
+      }
+    } else {
+      for (int index = 0; index < Long.BYTES - 1; index++) {
+        missingBits |= ~lines[firstWord * Long.BYTES + index] & (1 << ((hash >>> (3 * index)) & 7));
+      }
+    }
+    return missingBits == 0;
+  }
+
+  private static int scaleHash(long hash, int count) {
+    return (int) (((hash >>> Integer.SIZE) * count) >>> Integer.SIZE);
+  }
+
+/** Returns the first time after the bucket of timeMs. */
   long getBucketEndMs(long timeMs) {
     return buckets == null ? Long.MAX_VALUE : buckets.getEndMs(timeMs);
   }

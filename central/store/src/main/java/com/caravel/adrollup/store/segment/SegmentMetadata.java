@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sections locates a table with one row per section: its id, first row and row count
  * @param filterChecksumOffset 0 before format version 5, whose filters have no checksums
+ * @param hasWideFilterBlocks false before format version 6
  * @param filterBuckets null if the filter is one bucket, as it always is before format version 6
  * @param maxTimeMs inclusive
  * @param eventCount live rows minus their retractions
@@ -35,7 +36,7 @@ public record SegmentMetadata(
     long filterOffset,
     int filterWordCount,
     long filterChecksumOffset,
-    @Nullable FilterBuckets filterBuckets,
+boolean hasWideFilterBlocks, @Nullable FilterBuckets filterBuckets,
     long minTimeMs,
     long maxTimeMs,
     long eventCount,

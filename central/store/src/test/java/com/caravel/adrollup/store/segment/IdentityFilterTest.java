@@ -1,4 +1,5 @@
 package com.caravel.adrollup.store.segment;
+import com.caravel.adrollup.model.Checksums;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -64,7 +65,7 @@ final class IdentityFilterTest {
 
     int[] candidates = probes.findCandidates(filter, 0, Long.MAX_VALUE, _ -> true);
 
-    assertThat(candidates).hasSizeLessThan(probeCount / 100);
+    assertThat(candidates).hasSizeLessThan(probeCount / 400);
     assertThat(readByteCount).isLessThan(fileBytes.length / 10);
   }
 
@@ -79,6 +80,23 @@ final class IdentityFilterTest {
 
     assertThatThrownBy(() -> probes.areAllCandidates(filter))
         .isInstanceOf(CorruptStoreException.class);
+  }
+
+  /** The bits of hash 0x0123456789ABCDEF in a filter of format version 5. */
+  @ParameterizedTest
+  @CsvSource({"0x0004801040802080, true", "0x0004801040802000, false", "0x0000801040802080, false"})
+
+void readsBlocksOfOneWord(long word, boolean expectedMatch) {
+    ByteOutput output = new ByteOutput();
+    output.writeLong(word);
+    output.writeInt(Checksums.computeChecksum(output.getBytes(), 0, Long.BYTES));
+    output.writeLong(0);
+    ByteSource source = new ByteSource("filter", MemorySegment.ofArray(output.getBytes()), _ -> {});
+    FilterProbes probes = new FilterProbes();
+    probes.setProbes(new long[] {START_MS}, new long[] {0x0123456789ABCDEFL}, 1);
+
+    assertThat(probes.areAllCandidates(new IdentityFilter(source, 0, 1, Long.BYTES, /* hasWideBlocks= */ false, null)))
+        .isEqualTo(expectedMatch);
   }
 
   /** Creates the filter of rows within spanMs, of which 1% are late by up to an hour. */
@@ -112,7 +130,7 @@ final class IdentityFilterTest {
                   readByteCount += length;
                   System.arraycopy(fileBytes, (int) offset, target, 0, length);
                 });
-    return new IdentityFilter(source, 0, builder.getWordCount(), checksumOffset, buckets);
+    return new IdentityFilter(source, 0, builder.getWordCount(), checksumOffset, /* hasWideBlocks= */ true, buckets);
   }
 
   private record TimedRows(RowBuffer rows) implements SortedRows {
