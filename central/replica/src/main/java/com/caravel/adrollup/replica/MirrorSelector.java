@@ -108,7 +108,8 @@ final class MirrorSelector {
     }
     nextProbeMs = context.getNowMs() + context.scaleTimeoutMs(PROBE_INTERVAL_MS);
     int rank = candidates.indexOf(mirror);
-    int probeCount = Math.max(rank + 1, healthy && rank >= 0 ? 0 : LIVE_PROBE_COUNT + unresponsiveCount);
+    int probeCount =
+        Math.max(rank + 1, healthy && rank >= 0 ? 0 : LIVE_PROBE_COUNT + unresponsiveCount);
     List<String> preferred =
         Stream.concat(candidates.stream().limit(probeCount), Stream.of(mirror)).distinct().toList();
     List<String> probed =

@@ -106,7 +106,8 @@ record StatementChain(
     Stream.concat(
             periods.stream().flatMap(period -> period.rangesByAdvertiser().keySet().stream()),
             Stream.concat(
-                Stream.ofNullable(ownAdvertiser), excludedAdvertisers.stream().flatMap(Set::stream)))
+                Stream.ofNullable(ownAdvertiser),
+                excludedAdvertisers.stream().flatMap(Set::stream)))
         .distinct()
         .forEach(
             id ->

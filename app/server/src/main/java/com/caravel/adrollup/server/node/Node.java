@@ -1,6 +1,4 @@
 package com.caravel.adrollup.server.node;
-import com.caravel.adrollup.transport.Futures;
-
 
 import com.caravel.adrollup.backup.ClusterStorage;
 import com.caravel.adrollup.backup.UpgradeBackups;
@@ -21,6 +19,7 @@ import com.caravel.adrollup.server.logging.RequestObserver;
 import com.caravel.adrollup.transport.Clock;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.DiskReserve;
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.Rpc;
 import com.caravel.adrollup.transport.TopologyStore;
@@ -68,14 +67,22 @@ public final class Node implements AutoCloseable {
       InetSocketAddress httpAddress = config.resolveHttpAddress();
       InetSocketAddress rpcAddress = config.resolveRpcAddress();
       SslContext httpTls = TlsContexts.createHttpContext(config.httpTls());
-      NodeContext context = createContext(config, resources, cause -> {
-  // The event loop outlives the store, so a timer can still find that closed.
-  if (resources.isClosing() && Futures.unwrap(cause) instanceof IllegalStateException) {
-    LOGGER.info("A task ran during the shutdown of node={}: {}", config.name(), cause.toString());
-  } else {
-    haltAction.accept(cause);
-  }
-});
+      NodeContext context =
+          createContext(
+              config,
+              resources,
+              cause -> {
+                // The event loop outlives the store, so a timer can still find that closed.
+                if (resources.isClosing()
+                    && Futures.unwrap(cause) instanceof IllegalStateException) {
+                  LOGGER.info(
+                      "A task ran during the shutdown of node={}: {}",
+                      config.name(),
+                      cause.toString());
+                } else {
+                  haltAction.accept(cause);
+                }
+              });
       installFeatures(context, features);
       NettyNetwork network = context.getComponent(NettyNetwork.class);
       if (context.getRole() == NodeRole.SITE) {

@@ -26,7 +26,7 @@ final class Resources implements AutoCloseable {
 
   @Override
   public synchronized void close() {
- closing = true;
+    closing = true;
     while (!resources.isEmpty()) {
       AutoCloseable resource = resources.pop();
       try {

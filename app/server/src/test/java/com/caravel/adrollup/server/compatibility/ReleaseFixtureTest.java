@@ -1,6 +1,4 @@
 package com.caravel.adrollup.server.compatibility;
-import com.caravel.adrollup.reconcile.ReconcileSettings;
-
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +13,7 @@ import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.reconcile.ReconcileSettings;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.replica.ReplicaStatus;
 import com.caravel.adrollup.server.Features;
@@ -128,7 +127,8 @@ class ReleaseFixtureTest {
   void opensSealedDaysAndKeepsTheOpenVoid(String release) throws Exception {
     openFixture(release);
     // The void of 0.3.0 is automatic, so a slow run would find the late event voided already.
-    new ClusterInitializer(directory).updateSettings(Map.of(ReconcileSettings.OPEN_VOID_INTERVAL.key(), "1h"));
+    new ClusterInitializer(directory)
+        .updateSettings(Map.of(ReconcileSettings.OPEN_VOID_INTERVAL.key(), "1h"));
     fixture.startNodes(NodeRole.CENTRAL);
     for (NodeSpec node : directory.readTopology().getCentralNodes()) {
       TestCluster.waitUntil(() -> getReplicaStatus(node.name()).sealing().sealedDayCount() >= 2);

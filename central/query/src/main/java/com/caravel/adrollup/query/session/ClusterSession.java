@@ -314,8 +314,8 @@ public final class ClusterSession {
 
   /**
    * Fails the session with {@code session_lost} if another replica could replace a node that holds
-   * one of its snapshots, and that node has been silent for over {@code maxUnresponsiveMs}, or is more
-   * than {@code maxDelayMs} behind the other shards.
+   * one of its snapshots, and that node has been silent for over {@code maxUnresponsiveMs}, or is
+   * more than {@code maxDelayMs} behind the other shards.
    */
   public void closeIfStalled(long maxUnresponsiveMs, long maxDelayMs) {
     for (SessionTarget target : targets) {

@@ -171,7 +171,8 @@ final class HedgedCall<R> {
     }
     scheduleHedgeCheck();
     boolean isRequired =
-        attempts.stream().allMatch(attempt -> attempt.getNode().getUnresponsiveMs() >= LONG_SILENCE_MS);
+        attempts.stream()
+            .allMatch(attempt -> attempt.getNode().getUnresponsiveMs() >= LONG_SILENCE_MS);
     boolean isSilent = attempts.stream().allMatch(HedgedCall::isSilent);
     boolean mayBeSlow =
         attempts.size() == 1 && (round.getCallCount() == 1 || round.getMedianMs() >= 0);

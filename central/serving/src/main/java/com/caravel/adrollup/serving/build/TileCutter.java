@@ -9,10 +9,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides a rollup's rows into tiles of a bounded number of keys. The first axis is cut into
- * bands, between values of its first column, and the second cuts each band. A tile that is
- * still too large is cut on each axis in turn. All cuts are {@linkplain AxisCodes#findBranch
- * branches of a trie}. Immutable.
+ * Divides a rollup's rows into tiles of a bounded number of keys. The first axis is cut into bands,
+ * between values of its first column, and the second cuts each band. A tile that is still too large
+ * is cut on each axis in turn. All cuts are {@linkplain AxisCodes#findBranch branches of a trie}.
+ * Immutable.
  */
 final class TileCutter {
   private static final int SAMPLED_KEYS_PER_TILE = 256;

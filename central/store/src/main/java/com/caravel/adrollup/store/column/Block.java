@@ -46,7 +46,9 @@ final class Block {
   /** Sequential reads copy up to this many bytes at once, which hides the memory latency. */
   private static final int MAX_WINDOW_BYTES = 1 << 14;
 
-  /** Once sequential reads copy this many bytes, the column's part of the row group is prefetched. */
+  /**
+   * Once sequential reads copy this many bytes, the column's part of the row group is prefetched.
+   */
   private static final int MIN_PREFETCHING_WINDOW_BYTES = 1 << 13;
 
   /** A copy of windowLength bytes of the source from windowOffset, with the block at blockStart. */

@@ -5,9 +5,9 @@ import java.util.Objects;
 /**
  * An immutable table of 64-bit integer columns. Every read verifies the blocks that it touches.
  *
- * <p>Format: row groups of up to 65,536 rows, each holding one column's {@link Block}s after another;
- * then the block index, which has for each column and each of its blocks one little-endian int64,
- * {@code (offset from the table's start << 16) | length}.
+ * <p>Format: row groups of up to 65,536 rows, each holding one column's {@link Block}s after
+ * another; then the block index, which has for each column and each of its blocks one little-endian
+ * int64, {@code (offset from the table's start << 16) | length}.
  */
 public final class Table {
   /** The number of rows per block. Reads that start at a multiple of it are the fastest. */

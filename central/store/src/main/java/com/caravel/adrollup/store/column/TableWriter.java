@@ -101,7 +101,8 @@ public final class TableWriter {
   private void encodeBlocks(int valueCount) {
     for (int column = 0; column < rowGroups.length; column++) {
       long rowGroupOffset = rowGroups[column].getLength();
-      int length = encoder.encodeBlock(pendingValues[column], valueCount, column, rowGroups[column]);
+      int length =
+          encoder.encodeBlock(pendingValues[column], valueCount, column, rowGroups[column]);
       indexes[column].writeLong((rowGroupOffset << Character.SIZE) | length);
     }
     rowGroupBlockCount++;

@@ -214,7 +214,9 @@ final class CubeScan implements Scan {
     return leaf.selectRows(leaf.seekRow(this, startRow), rowCount, positions);
   }
 
-  /** Takes the whole row groups that start in [startRow, endRow), so adjacent ranges lose no row. */
+  /**
+   * Takes the whole row groups that start in [startRow, endRow), so adjacent ranges lose no row.
+   */
   @Override
   public List<Scan> splitByBucket(
       ReadBuffers buffers, int startRow, int endRow, LongUnaryOperator bucketEnd) {
@@ -338,7 +340,8 @@ final class CubeScan implements Scan {
       // Testing a leaf's bounds costs as much as reading a hundredth of its rows.
       sampledReadCount +=
           Math.min(
-              rowGroup.rowCount(), rowGroup.countReadRows(file, page) + rowGroup.rowCount() / 128 + 1);
+              rowGroup.rowCount(),
+              rowGroup.countReadRows(file, page) + rowGroup.rowCount() / 128 + 1);
     }
     return (int) (getRowCount() * sampledReadCount / sampledRowCount);
   }

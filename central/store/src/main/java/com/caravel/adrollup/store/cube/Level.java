@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The codes of one level of a dimension group in one cube file. They number the file's distinct
- * values of the level's dimensions in ascending order, and the file stores for each code a tuple of the store's dictionary that has those
- * values. Unless the dictionary is ordered, that order only speeds filters up, and may be a {@link PrefixOrder} or that of the value codes. Thread-safe.
+ * values of the level's dimensions in ascending order, and the file stores for each code a tuple of
+ * the store's dictionary that has those values. Unless the dictionary is ordered, that order only
+ * speeds filters up, and may be a {@link PrefixOrder} or that of the value codes. Thread-safe.
  *
  * <p>A level that is read often gets a {@link CachedCopy}, so a small query never decodes a large
  * one.

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.store.cube;
 
-import com.caravel.adrollup.model.DigitSorter;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.column.ByteSink;
@@ -20,7 +19,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
 
 /** Numbers the values of one dimension group's {@link Level}s, for a file that is being built. */
 final class LevelCodes {
@@ -127,7 +125,7 @@ final class LevelCodes {
     }
     codesByRank[level] = codes;
 
-tuplesByLevel[level] = arena.truncateArray(levelTuples, codeCount);
+    tuplesByLevel[level] = arena.truncateArray(levelTuples, codeCount);
   }
 
   private static int[] gatherValues(IntArray values, int[] indexes) {
@@ -226,14 +224,11 @@ tuplesByLevel[level] = arena.truncateArray(levelTuples, codeCount);
     return result;
   }
 
-  
-
-/** Returns, for each of tuples, the rank of its value of dimension among those that are used. */
+  /** Returns, for each of tuples, the rank of its value of dimension among those that are used. */
   private IntArray rankValues(
       Dictionary dictionary, Dimension dimension, IntArray tuples, boolean sortsValues)
       throws IOException {
-    CodeMapping valueRanks =
-        sortsValues ? dictionary.findValueRanks(dimension) : null;
+    CodeMapping valueRanks = sortsValues ? dictionary.findValueRanks(dimension) : null;
     IntArray result = arena.allocateArray(tuples.getLength());
     CodeSet usedCodes = new CodeSet(dictionary.getValueCount(dimension));
     transformBatches(
@@ -249,7 +244,8 @@ tuplesByLevel[level] = arena.truncateArray(levelTuples, codeCount);
     IntArray members = usedCodes.finishSet(arena);
     transformBatches(result, result, codes -> usedCodes.convertToIndexes(codes, codes.length));
     if (sortsValues && valueRanks == null) {
-      int[] order = PrefixOrder.sortValues(dictionary, dimension, members.copyRange(0, members.getLength()));
+      int[] order =
+          PrefixOrder.sortValues(dictionary, dimension, members.copyRange(0, members.getLength()));
       int[] ranks = new int[order.length];
       for (int rank = 0; rank < order.length; rank++) {
         ranks[order[rank]] = rank;

@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
 
 /**
  * Orders values of a dictionary that still grows, by their first 16 bytes and then by their codes.
- * That keeps the values of a prefix filter together, is the same in every build, and reads each value
- * once, whereas a full order of millions of texts was a third of all builds.
+ * That keeps the values of a prefix filter together, is the same in every build, and reads each
+ * value once, whereas a full order of millions of texts was a third of all builds.
  */
 final class PrefixOrder {
   private static final int PREFETCH_COUNT = 64;
@@ -32,7 +32,8 @@ final class PrefixOrder {
     }
     long[] secondWords = new long[codes.length];
     for (int start = 0; start < codes.length; start += PREFETCH_COUNT) {
-      int[] batch = Arrays.copyOfRange(codes, start, Math.min(codes.length, start + PREFETCH_COUNT));
+      int[] batch =
+          Arrays.copyOfRange(codes, start, Math.min(codes.length, start + PREFETCH_COUNT));
       prefetchedBits = dictionary.prefetchValues(dimension, batch, batch.length);
       for (int index = 0; index < batch.length; index++) {
         byte[] prefix = Arrays.copyOf(dictionary.getUtf8(dimension, batch[index]), 2 * Long.BYTES);

@@ -33,8 +33,9 @@ final class TreeWriter {
   }
 
   /**
-   * Appends the leaves of a row group of source to file, with the codes of translations, and returns
-   * the new row group. Translations keep the order of codes, so the leaves still form a k-d tree.
+   * Appends the leaves of a row group of source to file, with the codes of translations, and
+   * returns the new row group. Translations keep the order of codes, so the leaves still form a k-d
+   * tree.
    */
   static TreeNode copyRowGroup(
       TreeFile source,
@@ -57,7 +58,9 @@ final class TreeWriter {
     return writer.drainRowGroups(file).getFirst();
   }
 
-  /** Appends the pages above row groups to file, which threads may share, and returns their root. */
+  /**
+   * Appends the pages above row groups to file, which threads may share, and returns their root.
+   */
   static TreeNode writeRoot(List<TreeNode> rowGroups, DataFileWriter file) throws IOException {
     ByteOutput pages = new ByteOutput();
     synchronized (file) {
@@ -82,7 +85,9 @@ final class TreeWriter {
     return rowGroups;
   }
 
-  /** Writes the rows [start, end), and adds their leaves to those of the current row group, if any. */
+  /**
+   * Writes the rows [start, end), and adds their leaves to those of the current row group, if any.
+   */
   private void writeNode(
       CubeRows rows,
       int start,
@@ -91,7 +96,8 @@ final class TreeWriter {
       int maxLeafRowCount,
       @Nullable List<TreeNode> leaves) {
     if (leaves == null
-        && end - start <= maxLeafRowCount * (RowGroup.MAX_ROW_COUNT / PackedColumn.MAX_VALUE_COUNT)) {
+        && end - start
+            <= maxLeafRowCount * (RowGroup.MAX_ROW_COUNT / PackedColumn.MAX_VALUE_COUNT)) {
       List<TreeNode> rowGroupLeaves = new ArrayList<>();
       writeNode(rows, start, end, box, maxLeafRowCount, rowGroupLeaves);
       rowGroups.add(TreeNode.writePage(rowGroupLeaves, 0, output));

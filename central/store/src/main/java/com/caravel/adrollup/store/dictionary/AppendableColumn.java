@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 /** An off-heap {@link Column}, to which one thread at a time adds tuples. */
 final class AppendableColumn implements Column {
   final ByteDictionary values;
-  
 
   private final boolean sharesValues;
 

@@ -215,7 +215,7 @@ public final class Dictionary implements StoreDictionary {
     return getColumn(dimension) instanceof MappedColumn column ? column.ranksByCode : null;
   }
 
-/**
+  /**
    * Moves the dictionary to a new, durable file, unless it is immutable already. All codes keep
    * their meaning, and readers may go on meanwhile, but no tuple may be added any more. Blocks.
    */

@@ -1,6 +1,6 @@
 package com.caravel.adrollup.store.segment;
-import static com.caravel.adrollup.store.segment.IdentityFilter.BLOCK_WORD_COUNT;
 
+import static com.caravel.adrollup.store.segment.IdentityFilter.BLOCK_WORD_COUNT;
 import static com.caravel.adrollup.store.segment.IdentityFilter.LINE_WORD_COUNT;
 
 import com.caravel.adrollup.model.Checksums;
@@ -77,7 +77,7 @@ final class FilterBuilder {
       bounds[bucket] = bounds[bucket - 1] + blockCount * BLOCK_WORD_COUNT;
     }
 
-words = new long[bounds[bounds.length - 1]];
+    words = new long[bounds[bounds.length - 1]];
     partShift = Math.max(0, BitPacking.getBitWidth(words.length) - PART_BITS);
     partCapacity = words.length / pendingCounts.length + 1;
     pendingEntries = new long[pendingCounts.length * partCapacity];

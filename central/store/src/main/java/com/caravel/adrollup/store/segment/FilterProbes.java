@@ -33,7 +33,7 @@ public final class FilterProbes {
   private long[] timesMs = {};
   private long[] hashes = {};
   private long[] firstMasks = {};
-private long[] secondMasks = {};
+  private long[] secondMasks = {};
   private int[] candidates = {};
   private int probeCount;
   private int queuedCount;
@@ -44,12 +44,14 @@ private long[] secondMasks = {};
     timesMs = ascendingTimesMs;
     hashes = probeHashes;
     probeCount = count;
-    if (candidates.length < count) { firstMasks = new long[count]; secondMasks = new long[count];
+    if (candidates.length < count) {
+      firstMasks = new long[count];
+      secondMasks = new long[count];
       candidates = new int[count];
     }
     for (int probe = 0; probe < count; probe++) {
       firstMasks[probe] = IdentityFilter.getMask(hashes[probe], 0);
-secondMasks[probe] = IdentityFilter.getMask(hashes[probe], 1);
+      secondMasks[probe] = IdentityFilter.getMask(hashes[probe], 1);
     }
   }
 
@@ -77,7 +79,8 @@ secondMasks[probe] = IdentityFilter.getMask(hashes[probe], 1);
       if (wordCount == 0) {
         continue;
       }
-      if (filter.hasWideBlocks() && end - first >= MIN_BULK_COUNT
+      if (filter.hasWideBlocks()
+          && end - first >= MIN_BULK_COUNT
           && wordCount / LINE_WORD_COUNT <= MIN_BULK_COUNT * (end - first)) {
         testBucket(filter, firstWord, wordCount, first, end, condition);
         continue;
@@ -85,8 +88,7 @@ secondMasks[probe] = IdentityFilter.getMask(hashes[probe], 1);
       for (int probe = first; probe < end; probe++) {
         if (condition.test(probe)) {
           queuedProbes[queuedCount] = probe;
-          queuedWords[queuedCount++] =
-              firstWord + filter.findBlock(hashes[probe], wordCount);
+          queuedWords[queuedCount++] = firstWord + filter.findBlock(hashes[probe], wordCount);
           if (queuedCount == PREFETCH_COUNT) {
             testQueuedProbes(filter);
           }
@@ -133,19 +135,21 @@ secondMasks[probe] = IdentityFilter.getMask(hashes[probe], 1);
         probe < end;
         probe = findMatch(skippedWords, wordCount, probe + 1, end)) {
       int block = skippedWords + IdentityFilter.findWideBlock(hashes[probe], wordCount);
-if (filter.testBlock(lines, block, hashes[probe]) && condition.test(probe)) { candidates[candidateCount++] = probe;
+      if (filter.testBlock(lines, block, hashes[probe]) && condition.test(probe)) {
+        candidates[candidateCount++] = probe;
       }
     }
   }
 
   /**
-   * Returns the first probe in [start, end) whose bits the first two words of its block in lines have,
-   * or else end. That rejects 97% of the absent hashes.
+   * Returns the first probe in [start, end) whose bits the first two words of its block in lines
+   * have, or else end. That rejects 97% of the absent hashes.
    */
   private int findMatch(int skippedWords, int wordCount, int start, int end) {
     byte[] bytes = lines;
     for (int probe = start; probe < end; probe++) {
-      int position = (skippedWords + IdentityFilter.findWideBlock(hashes[probe], wordCount)) * Long.BYTES;
+      int position =
+          (skippedWords + IdentityFilter.findWideBlock(hashes[probe], wordCount)) * Long.BYTES;
       if (((~LittleEndian.getLong(bytes, position) & firstMasks[probe])
               | (~LittleEndian.getLong(bytes, position + Long.BYTES) & secondMasks[probe]))
           == 0) {
@@ -155,15 +159,16 @@ if (filter.testBlock(lines, block, hashes[probe]) && condition.test(probe)) { ca
     return end;
   }
 
-private void testQueuedProbes(IdentityFilter filter) {
+  private void testQueuedProbes(IdentityFilter filter) {
     if (queuedCount > 0) {
       filter.prefetchWords(queuedWords, queuedCount, scratchOffsets, scratchWords);
     }
     for (int index = 0; index < queuedCount; index++) {
       filter.readLines(queuedWords[index] / LINE_WORD_COUNT, 1, lines);
-      if (filter.testBlock(lines, queuedWords[index] % LINE_WORD_COUNT, hashes[queuedProbes[index]])) {
+      if (filter.testBlock(
+          lines, queuedWords[index] % LINE_WORD_COUNT, hashes[queuedProbes[index]])) {
 
-candidates[candidateCount++] = queuedProbes[index];
+        candidates[candidateCount++] = queuedProbes[index];
       }
     }
     queuedCount = 0;

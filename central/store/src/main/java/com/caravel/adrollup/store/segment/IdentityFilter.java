@@ -1,32 +1,30 @@
 package com.caravel.adrollup.store.segment;
-import com.caravel.adrollup.store.column.LittleEndian;
 
 import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.store.column.BlockCache;
 import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.column.CachedCopy;
+import com.caravel.adrollup.store.column.LittleEndian;
 import com.caravel.adrollup.store.column.Table;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A segment's Bloom filter over identity hashes, which may also have the body hashes of superseded
  * rows. It takes about 2.2 bytes per row, and accepts about one absent hash in 800. Thread-safe.
  *
- * <p>Each of the {@link FilterBuckets} has consecutive little-endian 64-bit words, so the probes of a
- * short range of time read a small part of the filter. A hash sets one bit in each half of the four
- * words of a <em>block</em> of its bucket. In format version 5, the only bucket has blocks of one
- * word, and a hash sets one bit in each of its low seven bytes.
+ * <p>Each of the {@link FilterBuckets} has consecutive little-endian 64-bit words, so the probes of
+ * a short range of time read a small part of the filter. A hash sets one bit in each half of the
+ * four words of a <em>block</em> of its bucket. In format version 5, the only bucket has blocks of
+ * one word, and a hash sets one bit in each of its low seven bytes.
  *
  * <p>The words are followed by the int32 CRC-32C of each <em>line</em> of eight words. Every read
  * verifies its lines, because a bit lost to corruption would let a duplicate be counted twice.
  */
-
 public final class IdentityFilter {
   static final int BLOCK_WORD_COUNT = 4;
-static final int LINE_WORD_COUNT = 8;
+  static final int LINE_WORD_COUNT = 8;
   static final int LINE_BYTES = LINE_WORD_COUNT * Long.BYTES;
 
   static final int LOADS_PER_WORD = 3;
@@ -34,13 +32,11 @@ static final int LINE_WORD_COUNT = 8;
   /** Reading one bucket's bounds from the file costs as much as decoding this many in sequence. */
   private static final int BUCKETS_PER_READ = 128;
 
-  
-
-private final ByteSource source;
+  private final ByteSource source;
   private final long offset;
   private final int wordCount;
   private final long checksumOffset;
-private final boolean hasWideBlocks;
+  private final boolean hasWideBlocks;
   private final @Nullable FilterBuckets buckets;
   private final CachedCopy<int[]> bucketBounds;
 
@@ -48,8 +44,10 @@ private final boolean hasWideBlocks;
       ByteSource source,
       long offset,
       int wordCount,
-      long checksumOffset, boolean hasWideBlocks, @Nullable FilterBuckets buckets) {
-this.hasWideBlocks = hasWideBlocks;
+      long checksumOffset,
+      boolean hasWideBlocks,
+      @Nullable FilterBuckets buckets) {
+    this.hasWideBlocks = hasWideBlocks;
     this.source = source;
     this.offset = offset;
     this.wordCount = wordCount;
@@ -67,7 +65,9 @@ this.hasWideBlocks = hasWideBlocks;
     return scaleHash(hash, bucketWordCount) & -BLOCK_WORD_COUNT;
   }
 
-  /** Returns the bits that hash sets in one word of its block. They depend on its low half alone. */
+  /**
+   * Returns the bits that hash sets in one word of its block. They depend on its low half alone.
+   */
   static long getMask(long hash, int word) {
     long bits = ((hash & 0xFFFFFFFFL) * 0x9E3779B97F4A7C15L) >>> (54 - 10 * word);
     return (1L << (bits & 31)) | ((1L << Integer.SIZE) << ((bits >>> 5) & 31));
@@ -87,7 +87,8 @@ this.hasWideBlocks = hasWideBlocks;
     long missingBits = 0;
     if (hasWideBlocks) {
       for (int word = 0; word < BLOCK_WORD_COUNT; word++) {
-        missingBits |= ~LittleEndian.getLong(lines, (firstWord + word) * Long.BYTES) & getMask(hash, word);
+        missingBits |=
+            ~LittleEndian.getLong(lines, (firstWord + word) * Long.BYTES) & getMask(hash, word);
       }
     } else {
       for (int index = 0; index < Long.BYTES - 1; index++) {
@@ -101,7 +102,7 @@ this.hasWideBlocks = hasWideBlocks;
     return (int) (((hash >>> Integer.SIZE) * count) >>> Integer.SIZE);
   }
 
-/** Returns the first time after the bucket of timeMs. */
+  /** Returns the first time after the bucket of timeMs. */
   long getBucketEndMs(long timeMs) {
     return buckets == null ? Long.MAX_VALUE : buckets.getEndMs(timeMs);
   }

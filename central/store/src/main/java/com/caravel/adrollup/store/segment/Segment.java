@@ -73,7 +73,9 @@ public final class Segment {
                 file.getSource(),
                 metadata.filterOffset(),
                 metadata.filterWordCount(),
-                metadata.filterChecksumOffset(), metadata.hasWideFilterBlocks(), metadata.filterBuckets());
+                metadata.filterChecksumOffset(),
+                metadata.hasWideFilterBlocks(),
+                metadata.filterBuckets());
     // Lookups and plans read the block index, the sections and the filter.
     file.markHotIfOpen(rows.table().getIndexOffset(), metadata.maxTimeMs());
   }

@@ -20,7 +20,8 @@ final class PrefixOrderTest {
     Random random = new Random(1);
     Dictionary dictionary = new Dictionary();
     for (int index = 0; index < 3000; index++) {
-      StringBuilder text = new StringBuilder("prefix-that-many-share".substring(random.nextInt(20)));
+      StringBuilder text =
+          new StringBuilder("prefix-that-many-share".substring(random.nextInt(20)));
       random.ints(random.nextInt(6), 0, 3).forEach(choice -> text.append("azé".charAt(choice)));
       Event event =
           Event.builder("id", 1, EventType.CLICK, 1).setPublisher(text.toString()).build();

@@ -1,9 +1,9 @@
 package com.caravel.adrollup.store.segment;
-import com.caravel.adrollup.model.Checksums;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.store.column.ByteOutput;
 import com.caravel.adrollup.store.column.ByteSource;
@@ -85,8 +85,7 @@ final class IdentityFilterTest {
   /** The bits of hash 0x0123456789ABCDEF in a filter of format version 5. */
   @ParameterizedTest
   @CsvSource({"0x0004801040802080, true", "0x0004801040802000, false", "0x0000801040802080, false"})
-
-void readsBlocksOfOneWord(long word, boolean expectedMatch) {
+  void readsBlocksOfOneWord(long word, boolean expectedMatch) {
     ByteOutput output = new ByteOutput();
     output.writeLong(word);
     output.writeInt(Checksums.computeChecksum(output.getBytes(), 0, Long.BYTES));
@@ -95,7 +94,9 @@ void readsBlocksOfOneWord(long word, boolean expectedMatch) {
     FilterProbes probes = new FilterProbes();
     probes.setProbes(new long[] {START_MS}, new long[] {0x0123456789ABCDEFL}, 1);
 
-    assertThat(probes.areAllCandidates(new IdentityFilter(source, 0, 1, Long.BYTES, /* hasWideBlocks= */ false, null)))
+    assertThat(
+            probes.areAllCandidates(
+                new IdentityFilter(source, 0, 1, Long.BYTES, /* hasWideBlocks= */ false, null)))
         .isEqualTo(expectedMatch);
   }
 
@@ -130,7 +131,8 @@ void readsBlocksOfOneWord(long word, boolean expectedMatch) {
                   readByteCount += length;
                   System.arraycopy(fileBytes, (int) offset, target, 0, length);
                 });
-    return new IdentityFilter(source, 0, builder.getWordCount(), checksumOffset, /* hasWideBlocks= */ true, buckets);
+    return new IdentityFilter(
+        source, 0, builder.getWordCount(), checksumOffset, /* hasWideBlocks= */ true, buckets);
   }
 
   private record TimedRows(RowBuffer rows) implements SortedRows {
