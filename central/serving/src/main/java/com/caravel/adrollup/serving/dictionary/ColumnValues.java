@@ -136,6 +136,11 @@ public final class ColumnValues {
     return computed;
   }
 
+  /** Returns a number itself, and a 64-bit hash of a string. */
+  public long hashToLong(int rank) {
+    return isNumeric ? getNumber(rank) : GroupHash.hashTextToLong(getText(rank));
+  }
+
   private int compareValue(int rank, ByteOutput value) {
     return Arrays.compareUnsigned(
         bytes, starts[rank], ends[rank], value.getBytes(), 0, value.getLength());

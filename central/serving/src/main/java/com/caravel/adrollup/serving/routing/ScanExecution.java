@@ -3,7 +3,6 @@ package com.caravel.adrollup.serving.routing;
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.LongColumn;
-import com.caravel.adrollup.engine.result.LongIndex;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.result.ResultMerger;
@@ -25,7 +24,6 @@ import com.caravel.adrollup.serving.scan.TableRead;
 import com.caravel.adrollup.serving.scan.TableScanner;
 import com.caravel.adrollup.transport.Futures;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * One admitted scan on its node. Methods are called, and futures complete, on the event loop.
@@ -146,29 +145,25 @@ record ScanExecution(
   /** Runs on a worker. Beyond {@code maxCount} hashes, it omits them all. */
   private SourceOutput hashValues(int keyIndex, int maxCount) {
     List<TableRead> reads = new ArrayList<>();
-    LongIndex hashes = new LongIndex();
-    boolean fits;
+    Optional<long[]> stored;
     try {
       acquireTables(reads);
-      Optional<PartialResult> stored = scanner.listValues(query, keyIndex, reads, maxCount);
-      fits = stored.isPresent();
-      stored.ifPresent(values -> addHashes(values, 0, hashes));
+      stored = scanner.hashValues(query, keyIndex, reads, maxCount);
     } finally {
       releaseTables(reads);
     }
-    deltas.forEach(delta -> addHashes(delta, keyIndex, hashes));
-    fits &= hashes.size() <= maxCount;
-    long[] column = new long[fits ? hashes.size() : 0];
-    Arrays.setAll(column, hashes::getKey);
+    LongStream added =
+        deltas.stream()
+            .flatMapToLong(delta -> LongStream.of(ValueDirectory.hashValues(delta, keyIndex)))
+            .distinct();
+    Optional<long[]> hashes =
+        stored
+            .map(values -> LongStream.concat(LongStream.of(values), added).toArray())
+            .filter(values -> values.length <= maxCount);
+    long[] column = hashes.orElse(new long[0]);
     return new SourceOutput(
         new PartialResult(column.length, List.of(new LongColumn(column)), Map.of())
-            .withOmittedGroupCount(fits ? 0 : 1));
-  }
-
-  private static void addHashes(PartialResult rows, int keyIndex, LongIndex hashes) {
-    for (long hash : ValueDirectory.hashValues(rows, keyIndex)) {
-      var _ = hashes.internKey(hash);
-    }
+            .withOmittedGroupCount(hashes.isPresent() ? 0 : 1));
   }
 
   /** Adds a read of each table to {@code reads}, which the caller releases even after a failure. */

@@ -4,7 +4,6 @@ import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.HashPredicate;
 import com.caravel.adrollup.serving.table.Block;
 import com.caravel.adrollup.serving.table.Leaf;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +22,10 @@ final class GroupBatch {
 
   final long[] groupKeys = new long[CAPACITY];
 
+  /** For each row, the sum of its group's hash terms, if a predicate needs them. */
+  final int[] hashes = new int[CAPACITY];
+
   private final int[] offsets = new int[CAPACITY];
-  private final int[] hashes = new int[CAPACITY];
   private int count;
 
   /** Gives each of the first {@code rowCount} rows the values at its own index. */
@@ -35,26 +36,23 @@ final class GroupBatch {
   /**
    * Finds the groups of the first {@code rowCount} rows, and returns how many rows remain.
    *
-   * @param rowHashes maps an index of values to the sum of its group's hash terms
+   * @param predicate tests the rows' {@link #hashes}
    */
-  int findGroups(
-      GroupTable groups,
-      int rowCount,
-      @Nullable HashPredicate predicate,
-      IntUnaryOperator rowHashes) {
-    count = rowCount;
+  int findGroups(GroupTable groups, int rowCount, @Nullable HashPredicate predicate) {
+    int keptCount = rowCount;
     if (predicate != null) {
       for (int row = 0; row < rowCount; row++) {
-        hashes[row] = GroupHash.finishHash(rowHashes.applyAsInt(valueIndexes[row]));
+        hashes[row] = GroupHash.finishHash(hashes[row]);
       }
       predicate.matchHashes(hashes, rowCount, offsets);
-      count = 0;
+      keptCount = 0;
       for (int row = 0; row < rowCount; row++) {
-        valueIndexes[count] = valueIndexes[row];
-        groupKeys[count] = groupKeys[row];
-        count += offsets[row];
+        valueIndexes[keptCount] = valueIndexes[row];
+        groupKeys[keptCount] = groupKeys[row];
+        keptCount += offsets[row];
       }
     }
+    count = keptCount;
     groups.findOffsets(groupKeys, count, offsets);
     return count;
   }

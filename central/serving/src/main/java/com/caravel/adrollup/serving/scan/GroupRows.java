@@ -59,8 +59,7 @@ final class GroupRows {
 
   /** Returns these groups with ranks in place of key values, which sort alike. */
   PartialResult materializeRanks() {
-    return materializeGroups(
-        (_, ranks) -> new LongColumn(Arrays.stream(ranks).asLongStream().toArray()));
+    return materializeGroups((_, ranks) -> new LongColumn(widenValues(ranks)));
   }
 
   PartialResult materializeValues(LongConsumer memoryReserver) {
@@ -80,6 +79,14 @@ final class GroupRows {
     }
     return new PartialResult(
         size, columns, plan.layout.materializeSums(plan.query.getRequiredSums(), sums, size));
+  }
+
+  private static long[] widenValues(int[] values) {
+    long[] widened = new long[values.length];
+    for (int index = 0; index < values.length; index++) {
+      widened[index] = values[index];
+    }
+    return widened;
   }
 
   private void copyGroup(int[] sourceClasses, int classOffset, long[] sourceSums, int sumOffset) {

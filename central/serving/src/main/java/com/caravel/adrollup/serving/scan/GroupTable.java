@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  * key would overflow, its prefix is replaced by a number. Not thread-safe.
  */
 final class GroupTable {
-  /** Clearing a larger index would cost the following small units more than a new one. */
+  /** Clearing a larger index would cost a unit with fewer rows more than a new one. */
   private static final int MAX_REUSED_GROUP_COUNT = 1 << 16;
+
+  private static final int MERGE_BATCH_SIZE = 1024;
 
   final int stride;
 
@@ -32,6 +34,10 @@ final class GroupTable {
   private LongIndex index = new LongIndex();
   private long[] sums = new long[0];
   private int denseSize;
+
+  /** The most keys that {@link #index} has had. */
+  private int indexCapacity;
+
   private boolean numbersPrefixes;
 
   GroupTable(int componentCount, int stride, long maxKeySpace) {
@@ -45,8 +51,10 @@ final class GroupTable {
   /** Removes all groups, and prepares for those of {@code unit}. */
   void startUnit(Unit unit, boolean isDense) {
     Arrays.fill(sums, 0, size() * stride, 0);
-    if (index.size() > MAX_REUSED_GROUP_COUNT) {
+    indexCapacity = Math.max(indexCapacity, index.size());
+    if (indexCapacity > Math.max(MAX_REUSED_GROUP_COUNT, unit.rowCount)) {
       index = new LongIndex();
+      indexCapacity = 0;
     }
     index.clear();
     long keySpace = 1;
@@ -158,6 +166,28 @@ final class GroupTable {
 
   /** Adds another table of the same unit. */
   void addTable(GroupTable other) {
+    if (numbersPrefixes || other.numbersPrefixes) {
+      addDecodedGroups(other);
+      return;
+    }
+    long[] keys = new long[MERGE_BATCH_SIZE];
+    int[] offsets = new int[MERGE_BATCH_SIZE];
+    for (int start = 0; start < other.size(); start += MERGE_BATCH_SIZE) {
+      int count = Math.min(MERGE_BATCH_SIZE, other.size() - start);
+      for (int row = 0; row < count; row++) {
+        keys[row] = other.isDense() ? start + row : other.index.getKey(start + row);
+      }
+      findOffsets(keys, count, offsets);
+      for (int column = 0; column < stride; column++) {
+        for (int row = 0; row < count; row++) {
+          sums[offsets[row] + column] += other.sums[(start + row) * stride + column];
+        }
+      }
+    }
+  }
+
+  /** Each table numbers the prefixes of its keys in its own order. */
+  private void addDecodedGroups(GroupTable other) {
     int[][] classes = new int[minClasses.length][other.size()];
     int[] groupClasses = new int[minClasses.length];
     for (int group = 0; group < other.size(); group++) {

@@ -90,7 +90,7 @@ final class KeySelection {
   /** Keeps the i-th selected key if {@code matches[i]} is 1, and drops it if that is 0. */
   void retainKeys(int[] matches) {
     int keptCount = 0;
-    for (int position = 0; position < count; position++) {
+    for (int position = 0, end = count; position < end; position++) {
       indexes[keptCount] = indexes[position];
       keptCount += matches[position];
     }

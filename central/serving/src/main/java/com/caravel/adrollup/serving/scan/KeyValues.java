@@ -1,6 +1,5 @@
 package com.caravel.adrollup.serving.scan;
 
-import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.RowScope;
 import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.model.query.GroupKey;
@@ -9,15 +8,14 @@ import com.caravel.adrollup.serving.dictionary.Translation;
 import com.caravel.adrollup.serving.dictionary.UnionCache;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
-/** Lists the values of a key from the dictionaries of tables. */
+/** Hashes the values of a key from the dictionaries of tables. */
 final class KeyValues {
   private KeyValues() {}
 
-  /** See {@link TableScanner#listValues}. Only conditions on the key's own axis narrow the list. */
-  static Optional<PartialResult> listValues(
+  /** See {@link TableScanner#hashValues}. Only conditions on the key's own axis narrow the list. */
+  static Optional<long[]> hashValues(
       ReportQuery query, int keyIndex, List<TableRead> reads, int maxCount, UnionCache unions) {
     GroupKey key = query.groupBy().get(keyIndex);
     List<Source> sources =
@@ -45,10 +43,6 @@ final class KeyValues {
     }
     return ranks.cardinality() > maxCount
         ? Optional.empty()
-        : Optional.of(
-            new PartialResult(
-                ranks.cardinality(),
-                List.of(column.values().materializeRanks(ranks.stream().toArray(), _ -> {})),
-                Map.of()));
+        : Optional.of(ranks.stream().mapToLong(column.values()::hashToLong).toArray());
   }
 }

@@ -179,14 +179,11 @@ final class SeriesScanner {
       }
     }
     readRowCount += end - start;
-    count =
-        batch.findGroups(
-            groups,
-            count,
-            hashPredicate,
-            index ->
-                keyHashes[positions[start + index] & keyMask]
-                    + cellHashes[positions[start + index] >>> bits]);
+    for (int row = 0; hashPredicate != null && row < count; row++) {
+      int position = positions[start + valueIndexes[row]];
+      batch.hashes[row] = keyHashes[position & keyMask] + cellHashes[position >>> bits];
+    }
+    count = batch.findGroups(groups, count, hashPredicate);
     for (int sum = 0; sum < targets.length && count > 0; sum++) {
       int column = Leaf.FIRST_SUM_COLUMN + sum;
       if (targets[sum] < 0 || entries.isZero(column)) {
@@ -266,8 +263,10 @@ final class SeriesScanner {
       batch.valueIndexes[count] = key;
       count += (int) (-counts[key] >>> (Long.SIZE - 1));
     }
-    var _ =
-        batch.findGroups(groups, count, hashPredicate, key -> keyHashes[key] + cellHashes[cell]);
+    for (int row = 0; hashPredicate != null && row < count; row++) {
+      batch.hashes[row] = keyHashes[batch.valueIndexes[row]] + cellHashes[cell];
+    }
+    var _ = batch.findGroups(groups, count, hashPredicate);
     for (; usedSumMask != 0; usedSumMask &= usedSumMask - 1) {
       int sum = Long.numberOfTrailingZeros(usedSumMask);
       batch.addValues(groups, targets[sum], keySums[sum]);

@@ -106,9 +106,9 @@ public final class TableEngine implements TableScanner {
   }
 
   @Override
-  public Optional<PartialResult> listValues(
+  public Optional<long[]> hashValues(
       ReportQuery query, int keyIndex, List<TableRead> reads, int maxCount) {
-    return KeyValues.listValues(query, keyIndex, reads, maxCount, unions);
+    return KeyValues.hashValues(query, keyIndex, reads, maxCount, unions);
   }
 
   Tuning getTuning() {

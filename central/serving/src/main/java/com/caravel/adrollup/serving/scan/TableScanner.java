@@ -42,11 +42,10 @@ public interface TableScanner {
   }
 
   /**
-   * Returns, as one key without sums, at least the values that the groups of {@code reads} have for
-   * a dimension of {@code group_by}. It reads only dictionaries. Call it on a worker.
+   * Returns the 64-bit hashes of at least the values that the groups of {@code reads} have for a
+   * dimension of {@code group_by}. It reads only dictionaries. Call it on a worker.
    *
    * @return nothing if there are more than {@code maxCount}
    */
-  Optional<PartialResult> listValues(
-      ReportQuery query, int keyIndex, List<TableRead> reads, int maxCount);
+  Optional<long[]> hashValues(ReportQuery query, int keyIndex, List<TableRead> reads, int maxCount);
 }
