@@ -3,7 +3,6 @@ package com.caravel.adrollup.serving.routing;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.PlanProfile;
-import com.caravel.adrollup.engine.result.ResultMerger;
 import com.caravel.adrollup.engine.result.RowScope;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -36,9 +35,6 @@ final class ShardParts {
   /** The sum of the complete targets' groups, with the keys of the plan's query. */
   final PartialResult localGroups;
 
-  /** The same with the keys of its keyed query, unless the targets did not return them. */
-  final @Nullable PartialResult keyedGroups;
-
   private final ReportRoute route;
   private final TablePlan plan;
   private final GroupSelection firstSelection;
@@ -56,7 +52,6 @@ final class ShardParts {
             confirmations.stream()
                 .map(part -> part.groups().isTruncated() ? part.removeGroups() : part)
                 .toList());
-    PartialResult groups = sum.groups();
     this.route = route;
     this.plan = plan;
     firstSelection = parameters.selection();
@@ -66,13 +61,7 @@ final class ShardParts {
         firstResults.add(confirmations.get(target).groups().withStats(ScanStats.NONE));
       }
     }
-    boolean isKeyed = parameters.keyCount() == plan.keyedQuery.groupBy().size();
-    keyedGroups = isKeyed || groups.getRowCount() == 0 ? LocalSource.describeGroups(groups) : null;
-    localGroups =
-        LocalSource.describeGroups(
-            parameters.keyCount() == plan.query.groupBy().size()
-                ? groups
-                : ResultMerger.regroupRows(groups, plan.keyedQuery, plan.query));
+    localGroups = LocalSource.describeGroups(sum.groups());
   }
 
   /**

@@ -90,7 +90,6 @@ final class TablePlan {
       ReportGatherer limits, int maxDeltaRowCount, int shardCount, @Nullable TimeRange sealDays) {
     int maxRowCount = Math.max(1, limits.maxRoundRowCount() / INLINE_DIVISOR / shardCount);
     Subquery all = addEventCount(new Subquery(query));
-    int keyCount = query.groupBy().size();
     GroupSelection selection;
     if (limits.startsWithLeadingGroups(query, shardCount)) {
       selection =
@@ -100,9 +99,6 @@ final class TablePlan {
                   limits.maxRoundRowCount() / MIN_LEADING_DIVISOR / shardCount),
               List.of());
     } else {
-      if (layers.stream().anyMatch(layer -> layer.findDependentKey(query).isPresent())) {
-        keyCount = keyedQuery.groupBy().size();
-      }
       selection = all.selectAllGroups(maxRowCount, List.of());
       if (query.advertiser() != null && (!isSimple || !TableSlot.fitsSummary(query))) {
         selection = selection.toProbe();
@@ -113,7 +109,7 @@ final class TablePlan {
         new ConfirmOperation.Parameters(
             listSpansByLayer(),
             Math.ceilDiv(maxDeltaRowCount, shardCount),
-            keyCount,
+            query.groupBy().size(),
             selection,
             sealDays));
   }
