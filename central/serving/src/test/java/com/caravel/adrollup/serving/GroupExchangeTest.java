@@ -101,6 +101,22 @@ class GroupExchangeTest {
     assertThat(countSentChunks(cluster)).isPositive();
   }
 
+  @ParameterizedTest
+  @CsvSource({"publisher creative", "placement creative"})
+  void slotsWithFewChunksScanOnceForAllRanges(String keys) {
+    ServingCluster cluster = createCluster(ServingCluster.SETTINGS);
+    long sealedRowCount =
+        ServingCluster.countServingRows(
+            cluster.checkRequest(
+                COORDINATOR, createRequest(LARGE, keys, "cpm_micros asc", SEALED_END_MS)));
+
+    JsonNode answer =
+        cluster.checkRequest(COORDINATOR, createRequest(LARGE, keys, "cpm_micros asc", END_MS));
+
+    assertThat(countSentChunks(cluster)).isPositive();
+    assertThat(ServingCluster.countServingRows(answer)).isLessThan(2 * sealedRowCount);
+  }
+
   @Test
   void exchangeSurvivesANodeThatStopsAtAnyTime() {
     ServingCluster cluster = createCluster(ServingCluster.SETTINGS);

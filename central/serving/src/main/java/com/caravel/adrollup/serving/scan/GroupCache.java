@@ -118,6 +118,8 @@ final class GroupCache {
       synchronized (GroupCache.this) {
         if (filled.equals(window)) {
           resizeSearch(this, SEARCH_BYTES + (fits ? groups.estimateByteSize() : 0));
+          // Where all groups are too many, windows of some ranges may still fit.
+          window = fits || filled.selection.restrictsHashes() ? window : null;
         }
       }
       filled.groups.complete(fits ? Optional.of(groups) : Optional.empty());

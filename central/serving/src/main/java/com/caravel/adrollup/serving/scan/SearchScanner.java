@@ -74,6 +74,9 @@ record SearchScanner(
     boolean isRepeated = search.getScannedRowCount() >= minRowCount;
     boolean isRestricted = !selection.scope().equals(RowScope.ALL) || selection.restrictsHashes();
     double groupCount = plan.countMaxGroups();
+    if (countsAllGroups(plan.input) && groupCount > selection.maxRowCount()) {
+      return minRowCount;
+    }
     if (groupCount > cache.maxGroupCount
         || !selection.scope().nonZeroSums().isEmpty()
         || (isRestricted && !isRepeated)) {
@@ -83,6 +86,16 @@ record SearchScanner(
     return Math.max(
         (long) (groupCount * rowsPerGroup),
         Math.max(minRowCount, isRestricted ? plan.profile.rowCount() / 2 : 0));
+  }
+
+  /** Returns whether an exchange follows if {@code input} has more groups than it allows. */
+  private boolean countsAllGroups(ScanInput input) {
+    GroupSelection selection = input.selection();
+    return selection.kind() == GroupSelection.Kind.UNORDERED
+        && selection.scope().equals(RowScope.ALL)
+        && !selection.restrictsHashes()
+        && input.query().having().isEmpty()
+        && selection.maxRowCount() < cache.maxGroupCount;
   }
 
   private GroupSelection selectAllGroups(ScanInput input) {
@@ -105,10 +118,14 @@ record SearchScanner(
         .thenCompose(
             groups -> {
               search.fillWindow(window, groups);
-              return groups.isTruncated()
-                  ? engine.runScan(input, job)
-                  : CompletableFuture.completedFuture(
-                      window.selectGroups(input, groups, groups.getStats()));
+              if (!groups.isTruncated()) {
+                return CompletableFuture.completedFuture(
+                    window.selectGroups(input, groups, groups.getStats()));
+              }
+              return countsAllGroups(input)
+                  ? CompletableFuture.completedFuture(
+                      groups.withSums(input.query().getRequiredSums(), groups::getSums))
+                  : engine.runScan(input, job);
             })
         .whenComplete((_, _) -> window.groups().complete(Optional.empty()));
   }

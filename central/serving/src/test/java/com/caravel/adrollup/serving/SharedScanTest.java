@@ -14,6 +14,7 @@ import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.SortKey;
 import com.caravel.adrollup.model.query.TimeGrain;
 import com.caravel.adrollup.serving.build.BuildLimits;
 import com.caravel.adrollup.serving.scan.TableEngine;
@@ -31,16 +32,19 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Tests the ranges of hashes from which a coordinator merges all groups. */
-class HashRangeTest {
+/** Tests that the rounds of one search share scans. */
+class SharedScanTest {
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
   private static final int RANGE_COUNT = 16;
+  private static final TableSpec SPEC =
+      new TableSpec("test", DAY_MS, 2 * DAY_MS, TestEvents.ALL_DIMENSIONS, TablePartition.WHOLE);
 
   private final Simulation simulation = new Simulation(1);
   private final MorselScheduler scheduler =
       new MorselScheduler(simulation.getMachine("us-east-1").start().loop(), WorkerPool.QUERY, 2);
   private final TableEngine engine =
-      new TableEngine(new Resources(1 << 28, Tuning.DEFAULT), 2, 1 << 26);
+      new TableEngine(
+          new Resources(1 << 28, new Tuning(128, 64, 1 << 10, 64, 64, 512, 1 << 12)), 2, 1 << 26);
   private final TestEvents generator =
       new TestEvents(
           new SplittableRandom(1), TestEvents.Amounts.POSITIVE, false, DAY_MS, 2 * DAY_MS);
@@ -54,11 +58,9 @@ class HashRangeTest {
   void onlyTheRangesOfOneSearchShareAScan() throws IOException {
     List<Event> events = Stream.generate(generator::createEvent).limit(2_000).toList();
     List<PartialResult> voids = List.of(TestEvents.toDeltaRows(events.subList(0, 500), query, -1));
-    TableSpec spec =
-        new TableSpec("test", DAY_MS, 2 * DAY_MS, TestEvents.ALL_DIMENSIONS, TablePartition.WHOLE);
     try (TestTables tables = new TestTables()) {
       List<TableRead> reads =
-          List.of(new TableRead(tables.buildTable(spec, events, BuildLimits.DEFAULT)));
+          List.of(new TableRead(tables.buildTable(SPEC, events, BuildLimits.DEFAULT)));
       List<PartialResult> plain = new ArrayList<>();
       List<PartialResult> voided = new ArrayList<>();
       for (int range = 0; range < RANGE_COUNT; range++) {
@@ -73,6 +75,57 @@ class HashRangeTest {
           .as("another report scans again")
           .isPositive();
     }
+  }
+
+  @Test
+  void rangesReadTheScanThatFoundTooManyGroups() throws IOException {
+    List<Event> events = Stream.generate(generator::createEvent).limit(2_000).toList();
+    try (TestTables tables = new TestTables()) {
+      List<TableRead> reads =
+          List.of(new TableRead(tables.buildTable(SPEC, events, BuildLimits.DEFAULT)));
+      PartialResult first =
+          fetchGroups(query, GroupSelection.ofHashRange(0, GroupHash.LIMIT, 10), reads);
+      List<PartialResult> ranges =
+          IntStream.range(0, RANGE_COUNT)
+              .mapToObj(range -> fetchRange(range, reads, List.of(), 1))
+              .toList();
+
+      assertThat(first.getOmittedGroupCount())
+          .isEqualTo(ranges.stream().mapToLong(PartialResult::getRowCount).sum());
+      assertThat(countEvents(ranges)).isEqualTo(2_000);
+      assertThat(ranges).allMatch(groups -> groups.getStats().byteCount() == 0);
+    }
+  }
+
+  @Test
+  void aSearchOfFewGroupsScansAtMostTwice() throws IOException {
+    List<Event> events = Stream.generate(generator::createEvent).limit(2_000).toList();
+    ReportQuery hours =
+        query.toBuilder()
+            .groupBy(List.of(TimeGrain.HOUR))
+            .orderBy(List.of(new SortKey(Metric.EVENTS, false)))
+            .build();
+    try (TestTables tables = new TestTables()) {
+      List<TableRead> reads =
+          List.of(
+              new TableRead(
+                  tables.buildTable(SPEC, events, BuildLimits.DEFAULT.withBytesPerEvent(0))));
+      List<PartialResult> rounds =
+          IntStream.of(2, 4, 8, 24)
+              .mapToObj(count -> fetchGroups(hours, GroupSelection.ofLeadingGroups(count), reads))
+              .toList();
+
+      assertThat(rounds).extracting(PartialResult::getRowCount).containsExactly(2, 4, 8, 24);
+      assertThat(countEvents(List.of(rounds.getLast()))).isEqualTo(2_000);
+      assertThat(rounds.subList(2, 4)).allMatch(groups -> groups.getStats().byteCount() == 0);
+    }
+  }
+
+  private PartialResult fetchGroups(
+      ReportQuery report, GroupSelection selection, List<TableRead> reads) {
+    return simulation.await(
+        engine.computeGroups(
+            report, selection, reads, List.of(), 1, scheduler.createJob(new Cancellation())));
   }
 
   private PartialResult fetchRange(
