@@ -55,3 +55,5 @@ and the rest is coverage arithmetic and the fold's steps. On separate machines, 
 | One stripe for a group below about 1M events/s | Not built. It divides the messages by three, but all replicas must switch together, or batches cross the link twice. |
 | `mirror_poll_interval=500ms` | Halves the messages, and adds about 250 ms until an event is visible. Not measured. |
 | Dictionary codes that last for a stream, instead of tuples in each batch | Not built. It could save only part of that 1 µs. |
+
+[Workers](mirror-workers.md) have since replaced the stripes.
