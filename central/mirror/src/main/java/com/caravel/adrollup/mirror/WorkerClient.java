@@ -177,9 +177,12 @@ final class WorkerClient {
         .handle(
             (response, failure) -> {
               forwardedCount--;
-              // Even if only this replica cannot reach the worker, another one spares the detour.
+              // If the worker answers, the replica may be at fault, and would fail with any other.
+              if (failure == null) {
+                return response;
+              }
               startBackoff();
-              return failure == null ? response : failed;
+              return failed;
             });
   }
 

@@ -93,6 +93,19 @@ class MirrorWorkerTest {
     assertThat(limited.writeFor(10_000)).isLessThan(2_000);
   }
 
+  @Test
+  void keepsItsWorkersAlthoughOneReplicaReachesNone() {
+    String isolated = fixture.getCandidate(11);
+    fixture.centralNodes.stream()
+        .filter(name -> !name.equals(mirror) && !name.equals(isolated))
+        .forEach(name -> fixture.simulation.getNetwork().setRequestsBlocked(isolated, name, true));
+
+    assertThat(fixture.writeFor(20_000)).isLessThan(3_000);
+
+    assertThat(listWorkers()).hasSizeLessThanOrEqualTo(7);
+    assertThat(fixture.getLinkAmplification()).isLessThanOrEqualTo(1.0);
+  }
+
   private List<String> listWorkers() {
     return fixture.centralNodes.stream()
         .filter(name -> fixture.getWorkerBytes(name) > 0)
