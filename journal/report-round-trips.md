@@ -21,6 +21,15 @@ A report skips all shards or none. Events are sharded by their IDs, so a bucket'
 **Reports share rollups of a memtable.** Flushed segments get a provisional cube, so the memtables held most raw rows of the largest advertiser. A section only grows, so the sums of its first rows are valid for every
 later snapshot. A report extends them, rather than the fold, so ingest without reports pays nothing. Each of a shard's replicas builds its own.
 
+The first version summed a whole section for its first report, on one thread, which raised p99 on one shard. Now the third report starts, and each adds at most 32,768 rows. These are the five largest advertisers' dashboards
+on one growing memtable of ten steps, from one run on a busy machine:
+
+| Events / reports per step | No rollups, query CPU ms / p99 ms | Whole sections | Bounded extensions |
+|---|---|---|---|
+| 94,000 / 4 | 3.9 / 27 | 3.5 / 37 | 3.0 / 25 |
+| 94,000 / 50 | 4.0 / 39 | 1.9 / 35 | 1.9 / 32 |
+| 300,000 / 9 | 7.4 / 44 | 6.6 / 86 | 5.7 / 32 |
+
 **A shard keeps a top-N's groups** if they are at most a thirty-second of its rows. Materializing more groups costs more than the second scan.
 
 **The first call is one job,** and its messages have a binary encoding that is derived from their records. Decoding the query's JSON alone was 13% of the event loops' time.
@@ -49,7 +58,7 @@ Another 3.5 million followed the cutoff, a fifth of them in memtables. Three cli
 | Mean | | 89 | 48 | 232 | 190 |
 
 Both builds warmed up for a fixed time, in which the earlier one ran a quarter as many reports, so the gain is overstated. The nodes share their cores and caches, and the compiler was still active, so a real node should be faster. The newest rows did not change, which favors the memtables' rollups. The segments were too small for provisional cubes,
-which does not. The changes were not measured one by one.
+which does not. The other changes were not measured one by one.
 
 In the simulator, with zones 40 ms apart, dashboards on buckets and summaries took under 20 ms longer, and those on partitions at most two round trips. With a zone paused, no report took 2 s.
 

@@ -9,12 +9,11 @@ import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.query.result.Report;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -33,13 +32,7 @@ class DelegatedMergeTest {
   @Test
   void everyShardsNodeReceivesAboutItsShare() throws IOException {
     StoreCluster cluster = createCluster(4, 32, (_, _) -> {});
-    Map<String, Long> bytesByReceiver = new HashMap<>();
-    cluster
-        .simulation
-        .getNetwork()
-        .setListener(
-            (receiver, _, message) ->
-                bytesByReceiver.merge(receiver, (long) message.remaining(), Long::sum));
+    Map<String, Long> bytesByReceiver = countReceivedBytes(cluster);
 
     checkReport(cluster.executeQuery(QUERY));
 
@@ -63,23 +56,13 @@ class DelegatedMergeTest {
     StoreCluster cluster =
         createCluster(3, maxFanOut, (_, _) -> mergedRangeCount.incrementAndGet());
     CompletableFuture<Report> report = cluster.getNode("central-1").queries().execute(QUERY);
-    Set<String> receivers = new TreeSet<>();
-    cluster
-        .simulation
-        .getNetwork()
-        .setListener(
-            (receiver, _, message) -> {
-              if (message.remaining() > 500) {
-                receivers.add(receiver);
-              }
-            });
+    Map<String, Long> bytesByReceiver = countReceivedBytes(cluster);
     cluster.simulation.runUntil(() -> mergedRangeCount.get() > 0, 10_000);
     assertThat(report).isNotDone();
 
     String failedNode =
         cluster.simulation.getTopology().getShardOfNode("central-4").replicas().stream()
-            .filter(receivers::contains)
-            .findFirst()
+            .max(Comparator.comparingLong(name -> bytesByReceiver.getOrDefault(name, 0L)))
             .orElseThrow();
     if (isKilled) {
       cluster.simulation.getMachine(failedNode).kill();
@@ -101,6 +84,18 @@ class DelegatedMergeTest {
         Settings.DEFAULTS.with("max_fan_out", Integer.toString(maxFanOut)),
         EVENTS,
         loop -> new ReportGatherer(loop, 800, 1, listener));
+  }
+
+  /** Returns a map that counts the bytes of all later messages. */
+  private static Map<String, Long> countReceivedBytes(StoreCluster cluster) {
+    Map<String, Long> bytesByReceiver = new HashMap<>();
+    cluster
+        .simulation
+        .getNetwork()
+        .setListener(
+            (receiver, _, message) ->
+                bytesByReceiver.merge(receiver, (long) message.remaining(), Long::sum));
+    return bytesByReceiver;
   }
 
   private static void checkReport(Report report) throws IOException {

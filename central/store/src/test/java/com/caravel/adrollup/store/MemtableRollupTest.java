@@ -38,8 +38,8 @@ class MemtableRollupTest {
         Stream.generate(() -> StoreModel.createRequest(random)).limit(12).toList();
     List<Event> events = new ArrayList<>();
     Map<StoreSnapshot, StoreModel> modelsBySnapshot = new LinkedHashMap<>();
-    for (int step = 0; step < 3; step++) {
-      List<Event> added = (step == 2 ? generator.declareFields() : generator).createEvents(2_500);
+    for (int step = 0; step < 4; step++) {
+      List<Event> added = (step == 3 ? generator.declareFields() : generator).createEvents(2_500);
       fixture.foldEvents(step, added);
       events.addAll(added);
       modelsBySnapshot.put(fixture.getStore().pinSnapshot(), new StoreModel(events));
@@ -70,6 +70,27 @@ class MemtableRollupTest {
     assertThat(planScans(ScanRequest.SINGLE_BUCKET))
         .extracting(Scan::getRowCount)
         .containsExactly(3);
+  }
+
+  @Test
+  void firstTwoRequestsBuildNothingAndLaterOnesAddABoundedNumberOfRows() {
+    foldEvents(70_000, 1);
+
+    assertThat(Stream.generate(() -> planScansOnce(ScanRequest.SINGLE_BUCKET)).limit(5))
+        .extracting(scans -> scans.stream().map(Scan::getRowCount).toList())
+        .containsExactly(
+            List.of(70_000), List.of(70_000), List.of(3, 37_232), List.of(3, 4_464), List.of(3));
+  }
+
+  @Test
+  void partialRollupsOfALargeSectionMatchItsEvents() {
+    StoreModel model = new StoreModel(foldEvents(70_000, 7));
+    ScanRequest request = createRequest(ScanRequest.SINGLE_BUCKET);
+
+    try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+      assertThat(Stream.generate(() -> StoreModel.aggregateScans(snapshot, request)).limit(5))
+          .containsOnly(model.aggregateEvents(request));
+    }
   }
 
   @Test
@@ -107,7 +128,7 @@ class MemtableRollupTest {
     }
   }
 
-  private void foldEvents(int count, long costMicros) {
+  private List<Event> foldEvents(int count, long costMicros) {
     List<Event> events = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       events.add(
@@ -117,13 +138,22 @@ class MemtableRollupTest {
               .build());
     }
     fixture.foldEvents(nextId, events);
+    return events;
   }
 
+  /** Repeats the request until it may build a rollup. */
   private List<Scan> planScans(LongUnaryOperator bucketEnd) {
+    return Stream.generate(() -> planScansOnce(bucketEnd)).limit(3).toList().getLast();
+  }
+
+  private List<Scan> planScansOnce(LongUnaryOperator bucketEnd) {
     try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
-      return snapshot.planScans(
-          new ScanRequest(
-              ADVERTISER, START_MS, END_MS, Set.of(Dimension.CAMPAIGN), bucketEnd, false));
+      return snapshot.planScans(createRequest(bucketEnd));
     }
+  }
+
+  private static ScanRequest createRequest(LongUnaryOperator bucketEnd) {
+    return new ScanRequest(
+        ADVERTISER, START_MS, END_MS, Set.of(Dimension.CAMPAIGN), bucketEnd, false);
   }
 }

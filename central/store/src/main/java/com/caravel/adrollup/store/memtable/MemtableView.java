@@ -96,9 +96,10 @@ public final class MemtableView {
           target.add(prefix.rollup());
         }
         Scan rawRows =
-            scanLaterRows(
+            scanRows(
                 sectionId,
                 prefix == null ? 0 : prefix.sourceRowCount(),
+                sections.countRows(sectionId),
                 request.fromMs(),
                 request.toMs());
         if (rawRows.getRowCount() > 0) {
@@ -114,16 +115,16 @@ public final class MemtableView {
         sections.countRows(sectionId),
         Measure.BUILT_IN_AMOUNT_COUNT + layout.declaredColumns().amountCount(),
         totals.rowCount(),
-        skippedRowCount ->
-            scanLaterRows(sectionId, skippedRowCount, Long.MIN_VALUE, Long.MAX_VALUE));
+        (startRow, endRow) ->
+            scanRows(sectionId, startRow, endRow, Long.MIN_VALUE, Long.MAX_VALUE));
   }
 
-  private Scan scanLaterRows(int sectionId, int skippedRowCount, long fromMs, long toMs) {
-    RowSelection selection =
-        new RowSelection(fromMs, toMs, sections.countRows(sectionId) - skippedRowCount, false);
-    sections.forEachLaterRun(
+  private Scan scanRows(int sectionId, int startRow, int endRow, long fromMs, long toMs) {
+    RowSelection selection = new RowSelection(fromMs, toMs, endRow - startRow, false);
+    sections.forEachRun(
         sectionId,
-        skippedRowCount,
+        startRow,
+        endRow,
         (_, reference, count) -> selection.addRun(chunkKeys, reference, count));
     return new MemtableScan(getDictionary(), chunks, layout.typeMask(), sectionId, selection);
   }

@@ -13,7 +13,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +25,12 @@ final class SectionRollupCache {
   /** Fewer raw rows cost less than extending a rollup. */
   private static final int MIN_ADDED_ROW_COUNT = 512;
 
+  /** An extension runs on one thread while its report waits, whereas a raw scan runs on all. */
+  private static final int MAX_ADDED_ROW_COUNT = 32_768;
+
+  /** Adding a row costs about three scans of it, so a rollup for fewer requests is a loss. */
+  private static final int MIN_REQUEST_COUNT = 3;
+
   private static final int MAX_AXIS_COUNT = 3;
 
   /** All rollups together take at most a quarter of the memory of the memtable's rows. */
@@ -37,6 +42,8 @@ final class SectionRollupCache {
   private record Key(int sectionId, List<Axis> axes) {}
 
   private static final class Entry {
+    final AtomicLong requestCount = new AtomicLong();
+
     /** Set while a thread extends the rollup. */
     final AtomicBoolean isLocked = new AtomicBoolean();
 
@@ -49,17 +56,14 @@ final class SectionRollupCache {
   private final Map<Key, Entry> entriesByKey = new ConcurrentHashMap<>();
   private final AtomicLong byteCount = new AtomicLong();
 
-  /**
-   * One view's rows of a section.
-   *
-   * @param rawRowSelector returns the raw rows after the given number of the section's first ones
-   */
+  interface RowSelector {
+    /** Returns the section's raw rows [startRow, endRow), which are numbered oldest first. */
+    Scan selectRows(int startRow, int endRow);
+  }
+
+  /** One view's rows of a section. */
   record Section(
-      int id,
-      int rowCount,
-      int amountCount,
-      long memtableRowCount,
-      IntFunction<Scan> rawRowSelector) {}
+      int id, int rowCount, int amountCount, long memtableRowCount, RowSelector rawRows) {}
 
   long getByteCount() {
     return byteCount.get();
@@ -78,7 +82,10 @@ final class SectionRollupCache {
       return null;
     }
     Entry entry = entriesByKey.computeIfAbsent(new Key(section.id, axes), _ -> new Entry());
-    Prefix prefix = extendPrefix(entry, section, axes);
+    Prefix prefix =
+        entry.requestCount.incrementAndGet() < MIN_REQUEST_COUNT
+            ? null
+            : extendPrefix(entry, section, axes);
     if (prefix == null || prefix.sourceRowCount > section.rowCount) {
       return null;
     }
@@ -102,16 +109,18 @@ final class SectionRollupCache {
     }
   }
 
-  /** Returns the rollup of all rows of {@code section}, and keeps it if the budget allows. */
+  /** Returns the rollup with further rows of {@code section}, and keeps it if the budget allows. */
   private Prefix buildPrefix(Entry entry, Section section, List<Axis> axes) {
     Prefix previous = entry.prefix;
+    int startRow = previous == null ? 0 : previous.sourceRowCount;
+    int endRow = startRow + countAddedRows(section, startRow);
     SectionRollup rollup =
         SectionRollupBuilder.buildRollup(
             previous == null ? null : previous.rollup,
-            section.rawRowSelector.apply(previous == null ? 0 : previous.sourceRowCount),
+            section.rawRows.selectRows(startRow, endRow),
             axes,
             section.amountCount);
-    Prefix extended = new Prefix(rollup, section.rowCount);
+    Prefix extended = new Prefix(rollup, endRow);
     long addedBytes =
         rollup.columns().countBytes()
             - (previous == null ? 0 : previous.rollup.columns().countBytes());
@@ -128,8 +137,12 @@ final class SectionRollupCache {
     Prefix prefix = entry.prefix;
     return section.rowCount >= entry.minRowCount
         && (prefix == null
-            || section.rowCount - prefix.sourceRowCount
+            || countAddedRows(section, prefix.sourceRowCount)
                 >= Math.max(MIN_ADDED_ROW_COUNT, prefix.rollup.getRowCount() / 2));
+  }
+
+  private static int countAddedRows(Section section, int startRow) {
+    return Math.min(MAX_ADDED_ROW_COUNT, section.rowCount - startRow);
   }
 
   /** All requests that read only one group share a rollup by its tuples. */

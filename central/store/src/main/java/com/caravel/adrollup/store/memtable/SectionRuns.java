@@ -45,20 +45,21 @@ final class SectionRuns {
 
     /** Passes the runs of a section that has rows to consumer, newest first. */
     void forEachRun(int sectionId, RunConsumer consumer) {
-      forEachLaterRun(sectionId, 0, consumer);
+      forEachRun(sectionId, 0, countRows(sectionId), consumer);
     }
 
-    /**
-     * Leaves out the first skippedRowCount rows, which is the section's size in an earlier view.
-     */
-    void forEachLaterRun(int sectionId, int skippedRowCount, RunConsumer consumer) {
+    /** Passes only the section's rows [startRow, endRow), which are numbered oldest first. */
+    void forEachRun(int sectionId, int startRow, int endRow, RunConsumer consumer) {
       int index = indexesById.getOrDefault(sectionId, -1);
       int run = visibleLastRuns[index];
-      for (int remainingCount = visibleRowCounts[index] - skippedRowCount;
-          remainingCount > 0;
-          run = visibleRuns[run + 2]) {
-        consumer.acceptRun(visibleRuns[run + 3], visibleRuns[run], visibleRuns[run + 1]);
-        remainingCount -= visibleRuns[run + 1];
+      for (int runEnd = visibleRowCounts[index]; runEnd > startRow; run = visibleRuns[run + 2]) {
+        int runStart = runEnd - visibleRuns[run + 1];
+        int firstRow = Math.max(startRow, runStart);
+        int rowCount = Math.min(endRow, runEnd) - firstRow;
+        if (rowCount > 0) {
+          consumer.acceptRun(index, visibleRuns[run] + firstRow - runStart, rowCount);
+        }
+        runEnd = runStart;
       }
     }
 
