@@ -1,7 +1,7 @@
 package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.LineageState;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.Replica;
@@ -150,7 +150,7 @@ public final class ArchiveCleaner implements AutoCloseable {
   private void recordLocations() {
     Topology topology = environment.topology();
     if (topology.version() == recordedTopologyVersion
-        || LineageSettings.isDrill(topology.settings())) {
+        || LineageState.read(topology.settings()).isDrill()) {
       return;
     }
     try {
@@ -191,7 +191,7 @@ public final class ArchiveCleaner implements AutoCloseable {
       throws InterruptedException {
     Topology topology = storage.topology();
     if (!hasLocation
-        || LineageSettings.isDrill(topology.settings())
+        || LineageState.read(topology.settings()).isDrill()
         || !topology.getCentralNodes().getFirst().name().equals(environment.nodeName())) {
       sweeper.resetState();
       return;

@@ -3,7 +3,7 @@ package com.caravel.adrollup.backup;
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.settings.CommonSettings;
-import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.LineageState;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.access.StoreLayout;
 import com.caravel.adrollup.transport.Disk;
@@ -44,7 +44,7 @@ public record BackupRestorer(ClusterStorage storage, BackupRepository repository
     List<BackupId> ids = repository.listBackups(getShardId());
     BackupManifest manifest = selectManifest(ids, selectedId);
     long token = Objects.requireNonNullElse(TOKEN_FILE.read(disk), newToken);
-    boolean drill = LineageSettings.isDrill(storage.topology().settings());
+    boolean drill = LineageState.read(storage.topology().settings()).isDrill();
     if (drill) {
       pinSegments(manifest);
     } else {

@@ -2,7 +2,7 @@ package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.backup.storage.ObjectStorages;
 import com.caravel.adrollup.model.settings.CommonSettings;
-import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.LineageState;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.store.archive.ArchiveRepository;
@@ -37,12 +37,12 @@ public record ClusterStorage(Topology topology, ObjectStorage.Factory factory) {
   }
 
   public int getLineage() {
-    return topology.settings().get(LineageSettings.LINEAGE);
+    return LineageState.read(topology.settings()).lineage();
   }
 
   /** Returns whether the operator has given up every earlier lineage. */
   public boolean isReclaimed() {
-    return topology.settings().get(LineageSettings.RECLAIMED) == getLineage();
+    return LineageState.read(topology.settings()).isReclaimed();
   }
 
   public boolean hasBackupUrl() {
@@ -106,7 +106,7 @@ public record ClusterStorage(Topology topology, ObjectStorage.Factory factory) {
   }
 
   private List<Claims> openLineageClaims() throws IOException {
-    if (LineageSettings.isDrill(topology.settings())) {
+    if (LineageState.read(topology.settings()).isDrill()) {
       throw new IOException(
           "cluster_id=%s is a drill, which changes neither backups nor the archive"
               .formatted(topology.clusterId()));

@@ -7,7 +7,7 @@ import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.metadata.catalog.FormerCurrencies;
 import com.caravel.adrollup.metadata.catalog.FormerZones;
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.LineageState;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.ObjectStorage;
 import java.io.IOException;
@@ -56,7 +56,7 @@ public final class DocumentCopies {
   public static void uploadDocuments(
       NodeEnvironment environment, ClusterStorage storage, DocumentStore documents, String change)
       throws InterruptedException {
-    if (!storage.hasBackupUrl() || LineageSettings.isDrill(storage.topology().settings())) {
+    if (!storage.hasBackupUrl() || LineageState.read(storage.topology().settings()).isDrill()) {
       return;
     }
     try (TransferPool pool = TransferPool.createForNode(environment.threads(), () -> {})) {
@@ -79,7 +79,7 @@ public final class DocumentCopies {
       NodeEnvironment environment, DocumentStore documents, DocumentId id, byte[] content)
       throws IOException, InterruptedException {
     ClusterStorage storage = new ClusterStorage(environment.topology()).withoutArchive();
-    if (storage.hasBackupUrl() && !LineageSettings.isDrill(storage.topology().settings())) {
+    if (storage.hasBackupUrl() && !LineageState.read(storage.topology().settings()).isDrill()) {
       storage.checkOwnership();
       MountCheck.claimLocation(storage, documents, environment.random().nextLong());
       String key = getKey(storage.getLineage(), id, environment.random().nextLong());

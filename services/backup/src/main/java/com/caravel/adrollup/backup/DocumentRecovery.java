@@ -3,7 +3,7 @@ package com.caravel.adrollup.backup;
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.LineageState;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.StateFile;
@@ -96,7 +96,7 @@ public final class DocumentRecovery implements AutoCloseable {
   private boolean isPending(ClusterStorage storage) {
     return importedLineage < storage.getLineage()
         && (hasRollbackMarker || !storage.isReclaimed())
-        && !LineageSettings.isDrill(storage.topology().settings());
+        && !LineageState.read(storage.topology().settings()).isDrill();
   }
 
   private void runImports(DocumentStore documents) {

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.LineageState;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.model.topology.TopologyBuilder;
@@ -26,10 +27,8 @@ public final class Takeover {
     return builder
         .setVersion(version)
         .setSettings(
-            storage
-                .topology()
-                .settings()
-                .with(LineageSettings.LINEAGE.key(), Integer.toString(lineage)))
+            LineageState.applyTransition(
+                storage.topology().settings(), state -> state.takeOver(lineage)))
         .build();
   }
 

@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.LineageState;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.store.ArchiveId;
@@ -49,7 +50,7 @@ final class ModelCluster {
   }
 
   boolean isDrill() {
-    return LineageSettings.isDrill(storage.topology().settings());
+    return LineageState.read(storage.topology().settings()).isDrill();
   }
 
   /** Replaces the sealed file on the disk. */

@@ -3,6 +3,7 @@ package com.caravel.adrollup.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.LineageState;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.MemoryStorage;
@@ -176,7 +177,7 @@ final class OwnershipRun {
   }
 
   private void endDrill(ClusterStorage configuration) throws IOException {
-    if (LineageSettings.isDrill(configuration.topology().settings())) {
+    if (LineageState.read(configuration.topology().settings()).isDrill()) {
       configurations.remove(configuration);
       drills.removeIf(drill -> drill.storage.equals(configuration));
       new DrillPins(configuration.openArchive()).deletePins(configuration.topology().clusterId());

@@ -7,6 +7,7 @@ import com.caravel.adrollup.control.change.Step;
 import com.caravel.adrollup.control.change.UpdateSettings;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.settings.LatenessSettings;
+import com.caravel.adrollup.model.settings.LatenessState;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.Simulation;
@@ -132,11 +133,11 @@ class LatenessFenceTest {
   }
 
   private long getAcceptedHours(long timeMs) {
-    return LatenessSettings.getAcceptedLatenessMs(topology.settings(), timeMs) / HOUR_MS;
+    return LatenessState.read(topology.settings()).getAcceptedLatenessMs(timeMs) / HOUR_MS;
   }
 
   private long getLatenessHours(long watermarkMs) {
-    return LatenessSettings.getMaxLatenessMs(topology.settings(), watermarkMs) / HOUR_MS;
+    return LatenessState.read(topology.settings()).getMaxLatenessMs(watermarkMs) / HOUR_MS;
   }
 
   private void setMaxLateness(String value) {

@@ -2,7 +2,7 @@ package com.caravel.adrollup.ingest;
 
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.settings.CommonSettings;
-import com.caravel.adrollup.model.settings.LatenessSettings;
+import com.caravel.adrollup.model.settings.LatenessState;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import java.time.Duration;
@@ -37,7 +37,7 @@ public record EventRules(
   public static EventRules create(Settings settings, boolean hasBackfillScope, long nowMs) {
     return new EventRules(
             nowMs,
-            LatenessSettings.getAcceptedLatenessMs(settings, nowMs)
+            LatenessState.read(settings).getAcceptedLatenessMs(nowMs)
                 + CommonSettings.CLOCK_TOLERANCE.toMillis(),
             hasBackfillScope,
             0,

@@ -3,7 +3,7 @@ package com.caravel.adrollup.log;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.settings.CommonSettings;
-import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.LineageState;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.ShardState;
 import com.caravel.adrollup.transport.Empty;
@@ -186,7 +186,7 @@ final class BackupCoverage {
 
   private boolean isFenced(Shard shard) {
     return isLoading
-        || environment.settings().get(LineageSettings.LINEAGE)
+        || LineageState.read(environment.settings()).lineage()
             < minLineagesByShard.getOrDefault(shard.id(), 0);
   }
 

@@ -2,7 +2,7 @@ package com.caravel.adrollup.log;
 
 import com.caravel.adrollup.log.ClockReading.Agreement;
 import com.caravel.adrollup.model.settings.CommonSettings;
-import com.caravel.adrollup.model.settings.LatenessSettings;
+import com.caravel.adrollup.model.settings.LatenessState;
 import com.caravel.adrollup.model.topology.GroupState;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
@@ -70,7 +70,7 @@ final class WatermarkBound {
     this.client = client;
     this.peerNames = peerNames;
     this.storedBoundMs = storedBoundMs;
-    long initialBoundMs = environment.settings().get(LatenessSettings.INITIAL_BOUND);
+    long initialBoundMs = LatenessState.read(environment.settings()).initialBoundMs();
     boolean isNewAndSlow =
         storedBoundMs == 0 && initialBoundMs > environment.clock().getWallTimeMs();
     ownBoundMs = isNewAndSlow ? initialBoundMs : storedBoundMs;
@@ -96,7 +96,7 @@ final class WatermarkBound {
   }
 
   private void applyInitialBound(Topology topology) {
-    long initialBoundMs = topology.settings().get(LatenessSettings.INITIAL_BOUND);
+    long initialBoundMs = LatenessState.read(topology.settings()).initialBoundMs();
     if (isGroupNew && initialBoundMs > environment.clock().getWallTimeMs()) {
       raiseBound(initialBoundMs);
     }
@@ -292,7 +292,7 @@ final class WatermarkBound {
 
   private long computeMinEventTimeMs(long boundMs) {
     return boundMs
-        - LatenessSettings.getAcceptedLatenessMs(environment.settings(), boundMs)
+        - LatenessState.read(environment.settings()).getAcceptedLatenessMs(boundMs)
         - CommonSettings.CLOCK_TOLERANCE.toMillis()
         - MAX_REQUEST_DELAY_MS;
   }

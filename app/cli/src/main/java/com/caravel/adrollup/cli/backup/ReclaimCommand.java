@@ -8,7 +8,7 @@ import com.caravel.adrollup.cli.topology.ChangeExecutor;
 import com.caravel.adrollup.cli.topology.ChangeOptions;
 import com.caravel.adrollup.control.change.UpdateSettings;
 import com.caravel.adrollup.model.settings.BackupUrlHistory;
-import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.LineageState;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -48,8 +48,8 @@ final class ReclaimCommand implements Callable<Integer> {
       executor.executeChange(
           new UpdateSettings(
               settings ->
-                  settings.with(
-                      LineageSettings.RECLAIMED.key(), Integer.toString(storage.getLineage()))));
+                  LineageState.applyTransition(
+                      settings, state -> state.reclaimStorage(storage.getLineage()))));
     }
     if (!previousUrls.isEmpty()) {
       if (storage.hasBackupUrl()) {

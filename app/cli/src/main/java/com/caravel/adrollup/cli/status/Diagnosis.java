@@ -6,7 +6,7 @@ import com.caravel.adrollup.backup.BackupStatus;
 import com.caravel.adrollup.log.SiteLogStatus;
 import com.caravel.adrollup.metadata.MetadataLog;
 import com.caravel.adrollup.model.settings.CommonSettings;
-import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.LineageState;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Shard;
@@ -40,7 +40,7 @@ final class Diagnosis {
     view.getTopology().getActiveShards().forEach(diagnosis::checkShard);
     diagnosis.checkMetadataLog();
     diagnosis.checkZones();
-    if (LineageSettings.isDrill(view.getTopology().settings())) {
+    if (LineageState.read(view.getTopology().settings()).isDrill()) {
       // A drill has no site nodes.
       view.getTopology()
           .shards()

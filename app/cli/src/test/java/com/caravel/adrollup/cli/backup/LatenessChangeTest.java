@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.caravel.adrollup.cli.Main;
 import com.caravel.adrollup.cli.topology.BackupRequests;
 import com.caravel.adrollup.cli.topology.TakeOverCommand;
-import com.caravel.adrollup.model.settings.LatenessSettings;
+import com.caravel.adrollup.model.settings.LatenessState;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Topology;
@@ -64,8 +64,8 @@ class LatenessChangeTest {
       assertThat(cluster.executeCommand(command, "--yes", "--set=max_lateness=72h")).isZero();
 
       assertThat(
-              LatenessSettings.getAcceptedLatenessMs(
-                  cluster.directory.readTopology().settings(), stopTimeMs))
+              LatenessState.read(cluster.directory.readTopology().settings())
+                  .getAcceptedLatenessMs(stopTimeMs))
           .isEqualTo(Duration.ofDays(2).toMillis());
     }
   }
@@ -95,13 +95,13 @@ class LatenessChangeTest {
     Topology raised =
         new ClusterInitializer(cluster.directory).updateSettings(Map.of("max_lateness", "72h"));
 
-    assertThat(LatenessSettings.getAcceptedLatenessMs(raised.settings(), boundMs))
+    assertThat(LatenessState.read(raised.settings()).getAcceptedLatenessMs(boundMs))
         .isEqualTo(Duration.ofHours(expectedHours).toMillis());
   }
 
   private static void assertPreviousValueClosesPeriods(Topology topology) {
     assertThat(topology.settings().asMap()).containsAllEntriesOf(LOWERING);
-    assertThat(LatenessSettings.getMaxLatenessMs(topology.settings(), System.currentTimeMillis()))
+    assertThat(LatenessState.read(topology.settings()).getMaxLatenessMs(System.currentTimeMillis()))
         .isEqualTo(Duration.ofDays(2).toMillis());
   }
 }

@@ -6,7 +6,7 @@ import com.caravel.adrollup.backup.BackupStatus;
 import com.caravel.adrollup.backup.ClusterStorage;
 import com.caravel.adrollup.backup.storage.ObjectStorages;
 import com.caravel.adrollup.metadata.DocumentStore;
-import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.LineageState;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Topology;
@@ -70,7 +70,7 @@ public final class BackupFeature implements Feature {
   }
 
   private static void collectMetrics(MetricSink sink, BackupService service, Topology topology) {
-    if (!LineageSettings.isDrill(topology.settings())) {
+    if (!LineageState.read(topology.settings()).isDrill()) {
       sink.addGauge(
           "adrollup_backup_enabled",
           "1 if the setting backup_url is not empty.",

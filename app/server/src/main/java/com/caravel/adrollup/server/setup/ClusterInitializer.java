@@ -4,7 +4,7 @@ import com.caravel.adrollup.control.change.LatenessFence;
 import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.FeatureLevel;
-import com.caravel.adrollup.model.settings.LatenessSettings;
+import com.caravel.adrollup.model.settings.LatenessState;
 import com.caravel.adrollup.model.settings.ManagedSettings;
 import com.caravel.adrollup.model.settings.SettingChanges;
 import com.caravel.adrollup.model.settings.Settings;
@@ -121,7 +121,7 @@ public final class ClusterInitializer {
       long boundMs = readMaxWatermarkBoundMs(current);
       long closedBeforeMs =
           boundMs
-              - LatenessSettings.getAcceptedLatenessMs(current.settings(), boundMs)
+              - LatenessState.read(current.settings()).getAcceptedLatenessMs(boundMs)
               - 2 * CommonSettings.CLOCK_TOLERANCE.toMillis();
       // The nodes lower a bound that closes the current time, as one from fast clocks.
       if (closedBeforeMs <= changeTimeMs) {

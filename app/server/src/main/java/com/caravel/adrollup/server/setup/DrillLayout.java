@@ -1,8 +1,8 @@
 package com.caravel.adrollup.server.setup;
 
 import com.caravel.adrollup.model.settings.CommonSettings;
-import com.caravel.adrollup.model.settings.LatenessSettings;
-import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.LatenessState;
+import com.caravel.adrollup.model.settings.LineageState;
 import com.caravel.adrollup.model.settings.ManagedSettings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
@@ -54,11 +54,12 @@ public final class DrillLayout {
         .setClusterId(clusterId)
         .setVersion(original.version())
         .setSettings(
-            LatenessSettings.recordChange(
-                    original.settings(),
-                    original.settings().withAll(settings),
-                    System.currentTimeMillis())
-                .with(LineageSettings.DRILL_SOURCE.key(), original.getStorageClusterId())
+            LineageState.applyTransition(
+                    LatenessState.recordChange(
+                        original.settings(),
+                        original.settings().withAll(settings),
+                        System.currentTimeMillis()),
+                    state -> state.startDrill(original.getStorageClusterId()))
                 .with(CommonSettings.BACKUP_URL.key(), ""))
         .build();
   }

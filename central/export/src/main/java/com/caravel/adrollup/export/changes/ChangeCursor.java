@@ -6,7 +6,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.error.UnsupportedFormatException;
-import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.LineageState;
 import com.caravel.adrollup.model.topology.Topology;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -166,7 +166,7 @@ record ChangeCursor(
 
   /** Every restore starts a new lineage. */
   private static int computeHistoryId(Topology topology) {
-    return topology.clusterId().hashCode() + topology.settings().get(LineageSettings.LINEAGE);
+    return topology.clusterId().hashCode() + LineageState.read(topology.settings()).lineage();
   }
 
   private static ServiceException createExpiredError(String reason) {

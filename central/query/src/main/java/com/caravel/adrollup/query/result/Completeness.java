@@ -5,7 +5,7 @@ import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.settings.CommonSettings;
-import com.caravel.adrollup.model.settings.LatenessSettings;
+import com.caravel.adrollup.model.settings.LatenessState;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.DataLoss;
 import com.caravel.adrollup.model.topology.SiteGroup;
@@ -207,7 +207,7 @@ public record Completeness(
   private static Timestamp computeClosedBefore(Timestamp watermark, Settings settings) {
     return new Timestamp(
         watermark.epochMs()
-            - LatenessSettings.getClosingLatenessMs(settings, watermark.epochMs())
+            - LatenessState.read(settings).getClosingLatenessMs(watermark.epochMs())
             - 2 * CommonSettings.CLOCK_TOLERANCE.toMillis());
   }
 

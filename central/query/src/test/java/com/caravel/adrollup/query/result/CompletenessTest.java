@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.settings.LatenessSettings;
+import com.caravel.adrollup.model.settings.LatenessState;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.Simulation;
@@ -148,7 +149,7 @@ class CompletenessTest {
 
   private static Topology raiseMaxLateness(long timeMs) {
     return TOPOLOGY.withSettings(
-        LatenessSettings.recordChange(
+        LatenessState.recordChange(
             Settings.DEFAULTS, Settings.DEFAULTS.with("max_lateness", "30d"), timeMs));
   }
 

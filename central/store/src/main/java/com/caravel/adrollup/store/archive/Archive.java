@@ -1,7 +1,7 @@
 package com.caravel.adrollup.store.archive;
 
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.LineageState;
 import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.ArchiveStatus;
 import com.caravel.adrollup.transport.CorruptFileException;
@@ -185,7 +185,7 @@ public final class Archive {
       throws IOException {
     var scrub = new FileListing.Scrub(environment.clock().getWallTimeMs(), environment.nodeName());
     if (id instanceof ArchiveId.WholeFile file
-        && !LineageSettings.isDrill(environment.settings())) {
+        && !LineageState.read(environment.settings()).isDrill()) {
       FileObjects objects = repository.getObjects(file);
       OptionalLong timeMs = objects.scrubFile(scrub, minPeerTimeMs, scheduler);
       if (timeMs.isEmpty()) {

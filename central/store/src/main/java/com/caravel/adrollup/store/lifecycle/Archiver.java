@@ -1,7 +1,7 @@
 package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.model.settings.CommonSettings;
-import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.LineageState;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.Retention;
@@ -65,7 +65,7 @@ final class Archiver {
     Version version = state.getView().version();
     Settings settings = state.getDirectory().environment().settings();
     if (settings.get(ArchiveSettings.URL).isEmpty()
-        || LineageSettings.isDrill(settings)
+        || LineageState.read(settings).isDrill()
         || !archive.isHealthy()) {
       return CompletableFuture.completedFuture(false);
     }

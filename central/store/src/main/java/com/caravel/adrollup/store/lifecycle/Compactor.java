@@ -383,7 +383,7 @@ final class Compactor {
                           : selector.selectMerge(mergeable, idle, age, this::isRollupDue));
       if (job.isEmpty()) {
         if (idle && !hasJob) {
-          settleDay(dayStartMs, mergeable);
+          finishDay(dayStartMs, mergeable);
         }
         return waitingCount;
       }
@@ -438,7 +438,7 @@ final class Compactor {
   }
 
   /** Stops checking an idle day, or defers it if time alone will give it a job. */
-  private void settleDay(long dayStartMs, List<Partition> day) {
+  private void finishDay(long dayStartMs, List<Partition> day) {
     if (selector.selectMerge(day, true, DayAge.FINAL, this::isRollupDue).isPresent()
         || isSealDue(dayStartMs, DayAge.FINAL, true)
         || !listReserved(dayStartMs).isEmpty()) {

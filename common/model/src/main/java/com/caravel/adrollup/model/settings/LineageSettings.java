@@ -2,10 +2,7 @@ package com.caravel.adrollup.model.settings;
 
 import java.util.List;
 
-/**
- * Which cluster may write to and delete from {@code backup_url} and {@code archive_url}. A lineage
- * is a cluster from one takeover to the next; see journal/storage-ownership.md.
- */
+/** The stored form of {@link LineageState}, whose transitions are the only writers. */
 public final class LineageSettings {
   public static final Setting<Integer> LINEAGE =
       Setting.ofInt(
@@ -29,9 +26,4 @@ public final class LineageSettings {
   public static final int VERSIONS_PER_LINEAGE = 1_000_000;
 
   private LineageSettings() {}
-
-  /** Returns whether the cluster is a copy whose nodes only read the storage. */
-  public static boolean isDrill(Settings settings) {
-    return !settings.get(DRILL_SOURCE).isEmpty();
-  }
 }

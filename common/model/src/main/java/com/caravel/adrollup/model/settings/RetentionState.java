@@ -71,9 +71,8 @@ public record RetentionState(
   public static Settings applyTransition(
       Settings settings, UnaryOperator<RetentionState> transition) {
     RetentionState current = read(settings);
-    Map<String, String> changes = transition.apply(current).encodeValues();
-    changes.entrySet().removeAll(current.encodeValues().entrySet());
-    return settings.withAll(changes);
+    return settings.withChangedValues(
+        current.encodeValues(), transition.apply(current).encodeValues());
   }
 
   /** Returns whether a purge or an expiry is between its fence and its deletion. */

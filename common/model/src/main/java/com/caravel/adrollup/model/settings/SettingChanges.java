@@ -10,7 +10,7 @@ public final class SettingChanges {
    * Returns settings with changes, and with the records of the values that they replace at nowMs.
    */
   public static Settings applyChanges(Settings settings, Map<String, String> changes, long nowMs) {
-    return LatenessSettings.recordChange(
+    return LatenessState.recordChange(
         settings, BackupUrlHistory.applyChanges(settings, changes), nowMs);
   }
 }

@@ -47,6 +47,13 @@ public final class Settings {
     return new Settings(merged);
   }
 
+  /** Returns a copy with those values of next that differ from previous. */
+  Settings withChangedValues(Map<String, String> previous, Map<String, String> next) {
+    Map<String, String> changes = new TreeMap<>(next);
+    changes.entrySet().removeAll(previous.entrySet());
+    return withAll(changes);
+  }
+
   /** Throws an error that names the first key that is not in knownSettings or has a bad value. */
   public void validate(Collection<Setting<?>> knownSettings) {
     Map<String, Setting<?>> settingsByKey = new TreeMap<>();

@@ -3,7 +3,7 @@ package com.caravel.adrollup.model.topology;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.settings.FeatureLevel;
-import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.settings.LineageState;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.settings.SplitSettings;
@@ -132,9 +132,8 @@ public record Topology(
    * Returns the id under which backups and archived rows are stored; in a drill, the original's.
    */
   public String getStorageClusterId() {
-    return LineageSettings.isDrill(settings)
-        ? settings.get(LineageSettings.DRILL_SOURCE)
-        : clusterId;
+    LineageState state = LineageState.read(settings);
+    return state.isDrill() ? state.drillSource() : clusterId;
   }
 
   /** Returns the distinct zones of the central nodes, in the order of the shards' replicas. */

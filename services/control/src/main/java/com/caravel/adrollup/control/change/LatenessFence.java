@@ -2,7 +2,7 @@ package com.caravel.adrollup.control.change;
 
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.model.settings.CommonSettings;
-import com.caravel.adrollup.model.settings.LatenessSettings;
+import com.caravel.adrollup.model.settings.LatenessState;
 import com.caravel.adrollup.model.settings.Settings;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,7 +16,7 @@ public final class LatenessFence {
 
   private LatenessFence() {}
 
-  /** Returns step of an {@link UpdateSettings}, amended to maintain {@link LatenessSettings}. */
+  /** Returns step of an {@link UpdateSettings}, amended to maintain the {@link LatenessState}. */
   public static Step amendStep(ClusterObservation observation, Step step) {
     return switch (step) {
       case Step.Publish publish -> recordPreviousValue(observation, publish);
@@ -69,7 +69,7 @@ public final class LatenessFence {
             .reduce(observation.wallTimeMs(), Math::max);
     Settings settings = observation.topology().settings();
     long recordedMs =
-        Math.max(observation.wallTimeMs(), settings.get(LatenessSettings.INITIAL_BOUND));
+        Math.max(observation.wallTimeMs(), LatenessState.read(settings).initialBoundMs());
     if (!(step instanceof Step.Publish) || Math.abs(boundMs - recordedMs) <= BOUND_TOLERANCE_MS) {
       return step;
     }
@@ -77,7 +77,7 @@ public final class LatenessFence {
         observation
             .topology()
             .withSettings(
-                settings.with(LatenessSettings.INITIAL_BOUND.key(), Long.toString(boundMs))),
+                LatenessState.applyTransition(settings, state -> state.withInitialBound(boundMs))),
         "Recording the closed periods for the new nodes");
   }
 
@@ -90,15 +90,13 @@ public final class LatenessFence {
   private static Step recordPreviousValue(ClusterObservation observation, Step.Publish step) {
     Settings current = observation.topology().settings();
     Settings next = step.successor().settings();
-    Settings amended =
-        LatenessSettings.recordChange(current, next, computeChangeTimeMs(observation));
+    Settings amended = LatenessState.recordChange(current, next, computeChangeTimeMs(observation));
     return new Step.Publish(observation.topology().withSettings(amended), step.description());
   }
 
   private static Step recordTimeOfLowering(ClusterObservation observation, Step.Done step) {
     Settings settings = observation.topology().settings();
-    if (settings.get(LatenessSettings.PREVIOUS).isZero()
-        || settings.get(LatenessSettings.LOWERED_AT) > 0) {
+    if (!LatenessState.read(settings).isLoweringPending()) {
       return step;
     }
     if (Step.Wait.createUnlessFenced(observation, "store max_lateness") != null) {
@@ -115,7 +113,8 @@ public final class LatenessFence {
         observation
             .topology()
             .withSettings(
-                settings.with(LatenessSettings.LOWERED_AT.key(), Long.toString(loweredAtMs))),
+                LatenessState.applyTransition(
+                    settings, state -> state.confirmLowering(loweredAtMs))),
         "Recording that every site has the lower max_lateness");
   }
 }

@@ -4,7 +4,7 @@ import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.TopologyRules;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.settings.CommonSettings;
-import com.caravel.adrollup.model.settings.LatenessSettings;
+import com.caravel.adrollup.model.settings.LatenessState;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.RetentionState;
 import com.caravel.adrollup.model.settings.Setting;
@@ -132,7 +132,7 @@ public final class RaiseRetentionFloors implements TopologyChange {
     // Watermarks come from the sites' clocks, so every clock would have to be wrong at once.
     long limitMs =
         Math.min(observation.wallTimeMs(), observation.getOldestWatermarkMs())
-            - LatenessSettings.getMaxLatenessMs(target, observation.getOldestWatermarkMs())
+            - LatenessState.read(target).getMaxLatenessMs(observation.getOldestWatermarkMs())
             - CommonSettings.CLOCK_TOLERANCE.toMillis();
     if (rawFloorMs > limitMs) {
       throw TopologyRules.createConflict(
