@@ -94,9 +94,9 @@ That is 4 of the 41 CPU seconds lost to 0.1.0, and does not show in the backfill
 No table was built, since those days are too small. But a backfill had begun to be sealed two flush intervals after its end, which is when the benchmark's wait for compaction ended.
 
 On four busy cores, the same nodes took 117 CPU seconds until that point, and 207 until the 33 days were sealed. Half of the difference was on background threads, and a quarter in the compiler.
-In a profile of those threads, writing the days took 22%, verifying them 23%, and the union of their dictionaries 13%. The earlier commit was not run again, so the other 58 seconds are not attributed.
+In a profile of those threads, writing the days took 22%, verifying them 23%, and the union of their dictionaries 13%. The earlier commit did the same work, but 90 s after the load, when the benchmark had ended.
 
-The benchmarks now count sealing for the history. Updates of the union take at most a sixth of the time instead of half, and training a symbol table, 6% of that profile, skips the candidates that cannot win.
+Early sealing exists for serving tables, so days too small for those now wait until they are stable again. That defers the work, and does not remove it. The benchmarks count any early sealing for the history. Updates of the union take at most a sixth of the time instead of half, and training a symbol table, 6% of that profile, skips the candidates that cannot win.
 Neither gain was measured by itself. The rest is about two CPU seconds for each small day, once.
 
 ## A later comparison

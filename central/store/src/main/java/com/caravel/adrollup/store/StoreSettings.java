@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.model.settings.Setting;
+import com.caravel.adrollup.model.topology.Topology;
 import java.time.Duration;
 import java.util.List;
 
@@ -45,8 +46,16 @@ public final class StoreSettings {
           "2m",
           "Interval at which the newly saved events of open days get serving tables; 0s gives them none.");
 
+  /** Read it with {@link #getMinTableDayRows}. Sealing must know it too. */
+  public static final Setting<Long> MIN_TABLE_DAY_ROWS =
+      Setting.ofLong(
+          "serving_min_day_rows",
+          0,
+          "Fewest events of all advertisers in a UTC day that has serving tables; 0 means 1 million, or 100 million with one shard.");
+
   public static final List<Setting<?>> ALL =
       List.of(
+          MIN_TABLE_DAY_ROWS,
           CUTOFF_PERIOD,
           FLUSH_INTERVAL,
           MEMTABLE_ROWS,
@@ -55,5 +64,21 @@ public final class StoreSettings {
           ROLLUP_MIN_ROWS,
           MAPPED_FILES);
 
+  private static final long DEFAULT_MIN_TABLE_DAY_ROWS = 1_000_000;
+
+  /** One shard's cubes have each group once too, so tables gain only where keys repeat often. */
+  private static final long SINGLE_SHARD_MIN_TABLE_DAY_ROWS = 100_000_000;
+
   private StoreSettings() {}
+
+  /** Returns the fewest events of a day that has serving tables; see journal/serving-builds.md. */
+  public static long getMinTableDayRows(Topology topology) {
+    long configured = topology.settings().get(MIN_TABLE_DAY_ROWS);
+    if (configured > 0) {
+      return configured;
+    }
+    return topology.getActiveShards().size() > 1
+        ? DEFAULT_MIN_TABLE_DAY_ROWS
+        : SINGLE_SHARD_MIN_TABLE_DAY_ROWS;
+  }
 }

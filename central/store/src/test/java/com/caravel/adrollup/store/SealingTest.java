@@ -125,6 +125,16 @@ class SealingTest {
   }
 
   @Test
+  void aBackfilledDayThatGetsNoServingTablesWaitsUntilItIsStable() {
+    StoreFixture store = new StoreFixture(1, Settings.DEFAULTS);
+    DaySealer sealer = store.getStore().startSealing();
+
+    backfillDay(store, DAY_START_MS, 80);
+
+    assertThat(countIntervalsUntilDue(store, sealer, () -> {})).isBetween(30, 70);
+  }
+
+  @Test
   void aSmallDayIsSealedAgainForASmallRemainder() {
     StoreFixture store = createStore(1, Settings.DEFAULTS);
     DaySealer sealer = store.getStore().startSealing();
@@ -254,7 +264,11 @@ class SealingTest {
   }
 
   private static StoreFixture createStore(long seed, Settings settings) {
-    return new StoreFixture(seed, settings.with(CommonSettings.MAX_LATENESS.key(), "1h"));
+    return new StoreFixture(
+        seed,
+        settings
+            .with(CommonSettings.MAX_LATENESS.key(), "1h")
+            .with(StoreSettings.MIN_TABLE_DAY_ROWS.key(), "1"));
   }
 
   private void foldEvents(List<Event> events, StoreFixture... stores) {

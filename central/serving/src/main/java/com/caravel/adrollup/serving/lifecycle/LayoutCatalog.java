@@ -12,6 +12,7 @@ import com.caravel.adrollup.serving.shard.SealProtocol.Seal;
 import com.caravel.adrollup.serving.shard.SealProtocol.SealSummary;
 import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.store.Grain;
+import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
@@ -299,7 +300,7 @@ public final class LayoutCatalog {
         sealsByShard,
         settings.get(RetentionSettings.PURGED_ADVERTISERS),
         environment.topology().schema().listRollupDimensions(),
-        ServingSettings.getMinDayRows(environment.topology()),
+        StoreSettings.getMinTableDayRows(environment.topology()),
         settings.get(ServingSettings.PARTITION_ROWS),
         Topology.REPLICATION_FACTOR * environment.topology().getActiveShards().size());
   }

@@ -8,6 +8,7 @@ import com.caravel.adrollup.serving.shard.OpenDays;
 import com.caravel.adrollup.serving.shard.SealProtocol.Seal;
 import com.caravel.adrollup.serving.shard.SealProtocol.SealSummary;
 import com.caravel.adrollup.store.SavedRange;
+import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.Collections;
@@ -120,7 +121,7 @@ final class OpenDayCatalog {
                         dayStartMs,
                         replicasByShard,
                         minRowCount,
-                        ServingSettings.getMinDayRows(environment.topology())),
+                        StoreSettings.getMinTableDayRows(environment.topology())),
                     inputsFactory));
   }
 

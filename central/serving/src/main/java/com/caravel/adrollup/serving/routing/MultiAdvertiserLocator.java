@@ -5,11 +5,11 @@ import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.serving.lifecycle.DayLayout;
-import com.caravel.adrollup.serving.placement.ServingSettings;
 import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.serving.routing.TableProtocol.DigestRequest;
 import com.caravel.adrollup.serving.shard.DigestMap;
 import com.caravel.adrollup.store.RowDigest;
+import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
@@ -93,7 +93,7 @@ final class MultiAdvertiserLocator {
     if (route.exclusions().days.contains(dayStartMs)
         || route.context().state().wasUnconfirmed(dayStartMs)
         || sealDigest.rowCount() / MIN_ROW_FACTOR
-            < ServingSettings.getMinDayRows(route.context().environment().topology())) {
+            < StoreSettings.getMinTableDayRows(route.context().environment().topology())) {
       return;
     }
     layout

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.StoreSettings;
@@ -68,6 +69,16 @@ final class CompactionJobSelector {
                         partition.hasArchivedRows()
                             || partition.purgedCount() < retention.purgedAdvertisers().size());
     return isSealable ? day : List.of();
+  }
+
+  /**
+   * Returns whether the day is large enough for serving tables. Shards differ a little, so half of
+   * this one's share counts.
+   */
+  boolean expectsServingTables(long dayStartMs) {
+    Topology topology = state.getDirectory().environment().topology();
+    return 2 * Partition.countRows(getDay(dayStartMs)) * topology.getActiveShards().size()
+        >= StoreSettings.getMinTableDayRows(topology);
   }
 
   /** Returns whether the day's rows are old enough for a configured archive. */

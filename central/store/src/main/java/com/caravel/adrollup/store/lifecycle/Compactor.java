@@ -412,15 +412,16 @@ final class Compactor {
   }
 
   /**
-   * Returns whether a closed day should be sealed before it is stable, because reports of its many
-   * unsealed rows are slow. Senders reach a day at different times, so it is not enough that the
-   * day itself is idle.
+   * Returns whether a closed day should be sealed before it is stable, because its serving tables
+   * wait for that. Senders reach a day at different times, so it is not enough that the day itself
+   * is idle.
    */
   private boolean isBackfillComplete(long dayStartMs, DayAge age) {
     double growth = computeGrowth(dayStartMs);
-    return (growth >= getMinBackfillGrowth(dayStartMs)
-            && state.getMonotonicMs() >= backfillIdleTimeMs)
-        || (growth >= 1 && age.stablePeriodCount() >= BACKFILL_PERIOD_COUNT);
+    return selector.expectsServingTables(dayStartMs)
+        && ((growth >= getMinBackfillGrowth(dayStartMs)
+                && state.getMonotonicMs() >= backfillIdleTimeMs)
+            || (growth >= 1 && age.stablePeriodCount() >= BACKFILL_PERIOD_COUNT));
   }
 
   private double getMinBackfillGrowth(long dayStartMs) {
@@ -446,6 +447,7 @@ final class Compactor {
           reservesDays
               && listReserved(dayStartMs).isEmpty()
               && selector.getDayAge(dayStartMs, 0).isClosed()
+              && selector.expectsServingTables(dayStartMs)
               && computeGrowth(dayStartMs) >= getMinBackfillGrowth(dayStartMs);
       getActivity(dayStartMs).deferJobs(awaitsBackfill);
     } else if (busyPartitions.stream()

@@ -6,7 +6,6 @@ import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
-import com.caravel.adrollup.serving.placement.ServingSettings;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.DaySealer.DayState;
 import com.caravel.adrollup.store.StoreSettings;
@@ -75,7 +74,7 @@ public final class SealRun {
   public static Settings enableSealing(Settings settings) {
     return settings
         .with(CommonSettings.MAX_LATENESS.key(), "1s")
-        .with(ServingSettings.MIN_DAY_ROWS.key(), "1")
+        .with(StoreSettings.MIN_TABLE_DAY_ROWS.key(), "1")
         .with(StoreSettings.FLUSH_INTERVAL.key(), "60ms");
   }
 

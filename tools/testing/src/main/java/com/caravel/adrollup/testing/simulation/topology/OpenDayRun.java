@@ -57,7 +57,7 @@ public final class OpenDayRun {
             .with(StoreSettings.FLUSH_INTERVAL.key(), seed % 3 == 0 ? "60ms" : "250ms")
             .with(StoreSettings.CUTOFF_PERIOD.key(), seed % 2 == 0 ? "500ms" : "2s")
             .with(CommonSettings.MAX_LATENESS.key(), seed % 3 == 0 ? "86406s" : "48h")
-            .with(ServingSettings.MIN_DAY_ROWS.key(), "1")
+            .with(StoreSettings.MIN_TABLE_DAY_ROWS.key(), "1")
             .with(ServingSettings.RANGE_ROWS.key(), seed % 5 == 0 ? "1" : "8")
             .with(ServingSettings.PARTITION_ROWS.key(), seed % 4 < 2 ? "2" : "1000000000");
     SimulationRun run =
