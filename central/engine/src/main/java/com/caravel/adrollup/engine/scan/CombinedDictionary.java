@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  * Thread-safe.
  */
 final class CombinedDictionary implements StoreDictionary {
-  private static final int MAX_PROBE_COUNT = 16;
+  private static final int MAX_PROBE_COUNT = 16;private static final int MAX_ROWS_PER_RARE_VALUE = 4;
 
   private final List<StoreDictionary> generations;
   private final Map<DimensionGroup, int[]> tupleOffsets = new ConcurrentHashMap<>();
@@ -81,7 +81,7 @@ final class CombinedDictionary implements StoreDictionary {
 
   @Override
   public int getOrderedValueCount(Dimension dimension) {
-    return generations.isEmpty() || dimension.isDeclared()
+    return generations.isEmpty() || (dimension.isDeclared() && getValues(dimension).usesStoredHashes)
         ? 0
         : generations.getFirst().getOrderedValueCount(dimension);
   }
@@ -133,16 +133,22 @@ final class CombinedDictionary implements StoreDictionary {
 
   /**
    * The combined value codes of one dimension. A value that the first generation has keeps that
-   * code, unless the dimension is declared. No generation then has most of its values, so searching
-   * the first would be in vain, and the stored hashes of its tuples spare reading most values.
+   * code, unless {@link #usesStoredHashes}.
    */
   private final class Values {
     final int[] offsets;
+
+    /**
+     * Holds for a declared dimension whose values rarely repeat. Searching the first generation for
+     * them would mostly be in vain, and the stored hashes of the tuples spare reading most values.
+     */
+    final boolean usesStoredHashes;
+
     private final Dimension dimension;
     private final int[] groupOffsets;
 
     /**
-     * Maps a concatenated value code, or a declared dimension's tuple code, to its combined code.
+     * Maps a concatenated value code, or with stored hashes a tuple code, to its combined code.
      */
     private final CodeCache combinedCodes;
 
@@ -155,14 +161,13 @@ final class CombinedDictionary implements StoreDictionary {
     Values(Dimension dimension) {
       this.dimension = dimension;
       groupOffsets = getTupleOffsets(dimension.getGroup());
-      offsets = computeOffsets(generation -> generation.getValueCount(dimension));
-      combinedCodes =
+      offsets = computeOffsets(generation -> generation.getValueCount(dimension)); usesStoredHashes = dimension.isDeclared() && (long) MAX_ROWS_PER_RARE_VALUE * offsets[generations.size()] > rowCount; combinedCodes =
           new CodeCache(
               Math.min(rowCount, offsets[generations.size()]),
               memory,
-              dimension.isDeclared() ? this::combineDeclaredTuple : this::combineCode);
+              usesStoredHashes ? this::combineDeclaredTuple : this::combineCode);
       long entryCount =
-          dimension.isDeclared()
+          usesStoredHashes
               ? Math.min(rowCount, offsets[generations.size()])
               : generations.size() <= 2
                   ? 0
@@ -175,7 +180,7 @@ final class CombinedDictionary implements StoreDictionary {
     }
 
     int projectCode(int tupleCode) {
-      if (dimension.isDeclared()) {
+      if (usesStoredHashes) {
         return combinedCodes.applyAsInt(tupleCode);
       }
       int index = findGeneration(groupOffsets, tupleCode);
@@ -187,9 +192,13 @@ final class CombinedDictionary implements StoreDictionary {
 
     /** Projects the tuples in bulk if all are of one generation, as those of one scan are. */
     void projectCodes(int[] tupleCodes, int count, int[] valueCodes) {
-      if (count == 0) {
+      if (usesStoredHashes) {
+        for (int row = 0; row < count; row++) {
+          valueCodes[row] = combinedCodes.applyAsInt(tupleCodes[row]);
+        }
         return;
       }
+      if (count == 0) { return; }
       int index = findGeneration(groupOffsets, tupleCodes[0]);
       int startTuple = groupOffsets[index];
       int minTuple = startTuple;
@@ -198,7 +207,7 @@ final class CombinedDictionary implements StoreDictionary {
         minTuple = Math.min(minTuple, tupleCodes[row]);
         maxTuple = Math.max(maxTuple, tupleCodes[row]);
       }
-      if (dimension.isDeclared() || minTuple < startTuple || maxTuple >= groupOffsets[index + 1]) {
+      if (minTuple < startTuple || maxTuple >= groupOffsets[index + 1]) {
         for (int row = 0; row < count; row++) {
           valueCodes[row] = projectCode(tupleCodes[row]);
         }
@@ -216,7 +225,7 @@ final class CombinedDictionary implements StoreDictionary {
     }
 
     int findCombinedCode(ToIntFunction<StoreDictionary> lookup) {
-      if (dimension.isDeclared()) {
+      if (usesStoredHashes) {
         return findDeclaredCode(lookup);
       }
       int code = findCode(lookup, generations.size());
