@@ -55,7 +55,7 @@ public record Aggregation(
    */
   <T> CompletableFuture<T> run(Function<QueryContext, CompletableFuture<T>> finisher) {
     MemoryQuota.Account memory = scans.getMemory().openSibling();
-    return runWithLayout(query.selectsByFormula(), memory)
+    return runWithLayout(false, memory)
         .exceptionallyCompose(
             failure ->
                 Futures.unwrap(failure) instanceof ScanPass.SumOverflowException
@@ -85,6 +85,7 @@ public record Aggregation(
   private CompletableFuture<?> collectManyGroups(QueryContext context, double selectivity) {
     boolean mayPrune =
         !context.layout.wide
+            && !query.selectsByFormula()
             && Math.min((long) (selectivity * scans.getRowCount()), context.encoder.getKeySpace())
                 >= resources.tuning.minPruningRowCount();
     SumPruning sumPruning = new SumPruning(context);

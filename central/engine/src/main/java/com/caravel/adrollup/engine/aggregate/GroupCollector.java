@@ -35,6 +35,10 @@ final class GroupCollector {
   private final GroupSelection selection;
   private final Metric[] nonZeroSums;
   private final SumLayout layout;
+
+  /** Whether conditions and order need result columns, because no {@link MetricReader} fits. */
+  private final boolean selectsMaterialized;
+
   private final KeyEncoder encoder;
   private final Worker[] workers;
   private final MemoryQuota.Account memory;
@@ -69,14 +73,15 @@ final class GroupCollector {
             [isTopN()
                 ? Math.clamp(MAX_CANDIDATE_COUNT / (query.limit() + 1L), 1, maxWorkerCount)
                 : maxWorkerCount];
-    List<MetricCondition> having = layout.wide ? List.of() : query.having();
+    selectsMaterialized = layout.wide || query.selectsByFormula();
+    List<MetricCondition> having = selectsMaterialized ? List.of() : query.having();
     conditions = having.stream().map(CompiledCondition::new).toArray(CompiledCondition[]::new);
     conditionReaders =
         having.stream()
             .map(condition -> MetricReader.of(condition.metric(), layout))
             .toArray(MetricReader[]::new);
     SortKey first =
-        isTopN() && !layout.wide && !query.orderBy().isEmpty() ? query.orderBy().getFirst() : null;
+        isTopN() && !selectsMaterialized && !query.orderBy().isEmpty() ? query.orderBy().getFirst() : null;
     rankReader =
         first != null && first.field() instanceof Metric metric
             ? MetricReader.of(metric, layout)
@@ -291,7 +296,7 @@ final class GroupCollector {
           keyFilter == null
               ? pending
               : pending.selectRows(keyFilter.selectKeys(pending.keys, pending.size));
-      if (layout.wide) {
+      if (selectsMaterialized) {
         kept.addGroups(
             added,
             IntStream.range(0, added.size)
@@ -319,7 +324,7 @@ final class GroupCollector {
               Arrays.stream(
                   ResultFinisher.findLeadingRows(
                       query, kept.materializeGroups(), query.limit() + 1)));
-      if (kept.size > query.limit() && !layout.wide) {
+      if (kept.size > query.limit() && !selectsMaterialized) {
         cutoff = new Cutoff(query, layout, encoder, kept, query.limit());
       }
     }
