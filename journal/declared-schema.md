@@ -13,7 +13,9 @@ The manual is [docs/schema.md](../docs/schema.md).
 | A declaration | Two topology versions: staged, then active | One version: a sender could fail over from a site that has the field to one that rejects it for good |
 | A staged field in a request | 503 for the request | 422 is final. Accepting it would let a sender succeed before every site can. |
 | A missing site | Nothing is staged until all sites answer | Staging first: a sender that already has the field would get 503 for all its events until the site returns |
-| Client batches | Only built-in fields; others go as NDJSON | Numbers in a client's batch cannot show that they mean this cluster's fields |
+| Client batches | The batch lists the names of its declared fields, and the site renumbers them. An unknown name gets 415, and the client sends NDJSON, which has the errors for each event. | The cluster's numbers: a batch cannot show that they mean this cluster's fields |
+| Serving tables | Separate *declared* tables, with one base of all dimensions and rollups of one declared dimension | More keys in the existing tables: independent dimensions leave one row per event, for every report. A table for each dimension: a report with two of them would have no source. |
+| Long-term rollups | Campaign, day and one declared dimension | Every combination, which is as large as the raw rows that expire |
 | Corrections | `Event` carries declared values by number, and tools ask for retired fields too | Rebuilding events from known names silently clears the others |
 
 A batch has version 3 only if it holds something declared. A segment of version 6 lists its declared columns, and records the order of its superseded rows.
@@ -34,6 +36,29 @@ One store and one parser thread, 2M events, second round, in CPU ns per event:
 
 A third of wide parsing interns values in the batch's 32 dictionaries, and a fifth tokenizes.
 
+### Dashboards on tables
+
+The command is in the manual. It times one node's scans, in mean CPU ms; each row adds to the one above.
+
+| Rollups of a declared table | By a declared dimension | By a built-in one | Bytes per event | Build, CPU µs per event |
+|---|---|---|---|---|
+| By quarter hour | 33.2 | 4.0 | 73 | 14 |
+| By day in the advertiser's zone too | 19.3 | 3.7 | 62 | 9.8 |
+| With each of the dashboard's usual filters | 13.9 | 3.6 | | 12.5 |
+
+Reports by hour still read the base, which has about a row per event. Those by day or without a time key take 8.6 against 3.8.
+The other tables take 37 bytes per event and 3.9 ms for the wide data set, against 17 and 2.2 for the built-in one: they have 10 types and 9 sums.
+
+### Raw scans
+
+| Change | Query | CPU ns per row before; after |
+|---|---|---|
+| Dictionaries are combined by their stored hashes, which spares reading most values | Top of 10 million URLs | 2,870; 830 |
+| Only if the values rarely repeat | Two dimensions with few values | 32; 14 |
+| A report that selects by a formula keeps plain sums instead of three limbs | Top publishers by a formula | 163; 94 |
+
+These stores have 4M events in two dictionaries. With 8M events and more dictionaries the URLs took 8,900, which was not measured again.
+
 ## Wrong guesses
 
 - **Formulas can be evaluated in doubles.** The property test found `revenue - cost - fee` losing all digits to cancellation. Integer parts are now exact.
@@ -42,8 +67,7 @@ A third of wide parsing interns values in the batch's 32 dictionaries, and a fif
 
 ## Open
 
-- A grouping by a declared dimension looks each value up in the other dictionaries of the query, because the union dictionary translates only built-in groups.
-  That is 8,900 ns per row for 10 million values, against ClickHouse's 910 on a quarter as many rows.
-- A value that never repeats still passes through a dictionary. A plain string column would avoid that.
-- An order by a formula merges all groups and computes in `BigInteger`.
-- The history check declares a dimension and an amount, but no type. The simulation declares all three.
+- A value that never repeats still passes through a dictionary: about 5 µs per event and replica for interning and conversion. A plain string column would avoid that.
+- An order by a formula merges all groups, because no bound prunes them.
+- Dashboards by hour and a declared dimension need a rollup of their own, which is hardly smaller than the base at the measured density.
+- Declared tables have neither publisher nor placement, and serve one advertiser at a time.

@@ -15,7 +15,7 @@ So the coordinator composes the new shapes from plain queries on one session, an
 | Shape | Method | Not chosen |
 |---|---|---|
 | Subtotals | One more query for each grouping | Adding up the report's own rows, which is wrong under `limit` and `having`, and reads finer rollups than a subtotal needs |
-| `limit_per` | All groups pass through the coordinator in ranges of their hashes. It keeps the leaders of each partition, and adds the rest to its others. | One pruned top-N for each partition. That should win for a few large partitions; it was not built. |
+| `limit_per` | All groups pass through the coordinator in ranges of their hashes. It keeps the leaders of each partition, and adds the rest to its others. Few large partitions get one pruned top-N each instead, which was not timed. | A top-N for each of many small partitions, which would read the rows once for each |
 | Distinct counts | The groups of the report's keys and the dimension, counted range by range. If a limit has selected the rows, their keys become filters. | Sketches, which are not exact and cannot subtract a correction |
 | Hours and weekdays | The filter divides the range before planning. | A predicate on rows. The engine evaluates time predicates once for each time *key*, so two hours of one day would have shared a result. The price is that `any` cannot mix these filters with others. |
 | Lists of combinations | One `in` for each dimension, which skips blocks, and then one lookup of the row's combination | Rewriting the list as a tree of ordinary filters, whose size depends on how the pairs overlap |
@@ -44,6 +44,6 @@ The pairs cost three times one list. The request has 4,500 filters, which the co
 
 ## Open
 
-- `limit_per` and distinct counts fetch one range at a time, through the coordinator. The largest advertiser's placements would take minutes (estimated).
+- Distinct counts, and `limit_per` with many partitions, fetch one range at a time, through the coordinator. The largest advertiser's placements would take minutes (estimated).
 - Minutes read raw rows, so the largest advertiser's day is 12 billion rows in production. It needs a small rollup by minute.
 - A request's formulas were first interned for ever, like the schema's. They are now held weakly. Comparing metrics by value instead made every `==` on a metric a warning.

@@ -80,7 +80,7 @@ public final class SteadyCommand implements Callable<Integer> {
 
   @Option(
       names = "--wide-schema",
-      description = "Declares and sends 40 dimensions, 10 types and 8 amounts in all, as NDJSON.")
+      description = "Declares and sends 40 dimensions, 10 types and 8 amounts in all.")
   private boolean isWide;
 
   @Option(names = "--period", defaultValue = "60s", description = "Time between reconciliations.")
