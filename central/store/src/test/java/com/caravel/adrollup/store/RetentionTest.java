@@ -15,7 +15,6 @@ import com.caravel.adrollup.model.schema.SchemaRules;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.TopologyBuilder;
 import com.caravel.adrollup.simulation.SimulatedDisk;
-import com.caravel.adrollup.store.rollup.CellGrid;
 import com.caravel.adrollup.transport.DiskReserve;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.time.Instant;

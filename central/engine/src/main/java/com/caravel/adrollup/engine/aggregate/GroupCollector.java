@@ -81,7 +81,9 @@ final class GroupCollector {
             .map(condition -> MetricReader.of(condition.metric(), layout))
             .toArray(MetricReader[]::new);
     SortKey first =
-        isTopN() && !selectsMaterialized && !query.orderBy().isEmpty() ? query.orderBy().getFirst() : null;
+        isTopN() && !selectsMaterialized && !query.orderBy().isEmpty()
+            ? query.orderBy().getFirst()
+            : null;
     rankReader =
         first != null && first.field() instanceof Metric metric
             ? MetricReader.of(metric, layout)

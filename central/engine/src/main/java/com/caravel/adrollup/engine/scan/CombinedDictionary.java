@@ -23,7 +23,8 @@ import java.util.stream.IntStream;
  * Thread-safe.
  */
 final class CombinedDictionary implements StoreDictionary {
-  private static final int MAX_PROBE_COUNT = 16;private static final int MAX_ROWS_PER_RARE_VALUE = 4;
+  private static final int MAX_PROBE_COUNT = 16;
+  private static final int MAX_ROWS_PER_RARE_VALUE = 4;
 
   private final List<StoreDictionary> generations;
   private final Map<DimensionGroup, int[]> tupleOffsets = new ConcurrentHashMap<>();
@@ -81,7 +82,8 @@ final class CombinedDictionary implements StoreDictionary {
 
   @Override
   public int getOrderedValueCount(Dimension dimension) {
-    return generations.isEmpty() || (dimension.isDeclared() && getValues(dimension).usesStoredHashes)
+    return generations.isEmpty()
+            || (dimension.isDeclared() && getValues(dimension).usesStoredHashes)
         ? 0
         : generations.getFirst().getOrderedValueCount(dimension);
   }
@@ -147,9 +149,7 @@ final class CombinedDictionary implements StoreDictionary {
     private final Dimension dimension;
     private final int[] groupOffsets;
 
-    /**
-     * Maps a concatenated value code, or with stored hashes a tuple code, to its combined code.
-     */
+    /** Maps a concatenated value code, or with stored hashes a tuple code, to its combined code. */
     private final CodeCache combinedCodes;
 
     /**
@@ -161,7 +161,11 @@ final class CombinedDictionary implements StoreDictionary {
     Values(Dimension dimension) {
       this.dimension = dimension;
       groupOffsets = getTupleOffsets(dimension.getGroup());
-      offsets = computeOffsets(generation -> generation.getValueCount(dimension)); usesStoredHashes = dimension.isDeclared() && (long) MAX_ROWS_PER_RARE_VALUE * offsets[generations.size()] > rowCount; combinedCodes =
+      offsets = computeOffsets(generation -> generation.getValueCount(dimension));
+      usesStoredHashes =
+          dimension.isDeclared()
+              && (long) MAX_ROWS_PER_RARE_VALUE * offsets[generations.size()] > rowCount;
+      combinedCodes =
           new CodeCache(
               Math.min(rowCount, offsets[generations.size()]),
               memory,
@@ -198,7 +202,9 @@ final class CombinedDictionary implements StoreDictionary {
         }
         return;
       }
-      if (count == 0) { return; }
+      if (count == 0) {
+        return;
+      }
       int index = findGeneration(groupOffsets, tupleCodes[0]);
       int startTuple = groupOffsets[index];
       int minTuple = startTuple;

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.serving.table;
 
+import com.caravel.adrollup.store.CellGrid;
 import com.caravel.adrollup.store.Grain;
-import com.caravel.adrollup.store.rollup.CellGrid;
 
 /**
  * The times at which a rollup's entries start: each quarter hour, or only the midnights of UTC and

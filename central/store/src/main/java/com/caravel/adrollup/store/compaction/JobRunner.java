@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.compaction;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.CellGrid;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ReadBuffers;
@@ -11,7 +12,6 @@ import com.caravel.adrollup.store.cube.CubeInput;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.store.file.StoreDirectory;
-import com.caravel.adrollup.store.rollup.CellGrid;
 import com.caravel.adrollup.store.rollup.LongTermRollup;
 import com.caravel.adrollup.store.rollup.RollupInput;
 import com.caravel.adrollup.store.rollup.RollupWriter;

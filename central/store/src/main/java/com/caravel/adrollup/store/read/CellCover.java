@@ -1,8 +1,8 @@
 package com.caravel.adrollup.store.read;
 
+import com.caravel.adrollup.store.CellGrid;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ScanRequest;
-import com.caravel.adrollup.store.rollup.CellGrid;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.rollup;
 
+import com.caravel.adrollup.store.CellGrid;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.segment.TableScan;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.rollup;
 
+import com.caravel.adrollup.store.CellGrid;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.row.DimensionMask;
 import com.caravel.adrollup.store.segment.TableScan;

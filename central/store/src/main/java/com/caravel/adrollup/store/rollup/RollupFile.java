@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.rollup;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Measure;
+import com.caravel.adrollup.store.CellGrid;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;

@@ -1,7 +1,4 @@
-package com.caravel.adrollup.store.rollup;
-
-import com.caravel.adrollup.store.AdvertiserZones;
-import com.caravel.adrollup.store.Grain;
+package com.caravel.adrollup.store;
 
 /**
  * The time cells of a rollup: those of grain, and each UTC day also cut at the advertiser's
@@ -43,7 +40,7 @@ public record CellGrid(Grain grain, int midnightQuarter) {
   }
 
   /** Returns whether each cell lies within one cell of other. */
-  boolean refinesGrid(CellGrid other) {
+  public boolean refinesGrid(CellGrid other) {
     long midnightMs = other.getMidnightMs(0);
     return grain.compareTo(other.grain) <= 0 && getCellStart(midnightMs) == midnightMs;
   }
