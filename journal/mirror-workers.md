@@ -52,8 +52,12 @@ Messages have a fixed cost there, and bytes on the network have none. Single run
 less than the 8 MB/s from which the next one is used. Now the spare workers count too, and a full window asks for spares. Then turns ended early for lack of memory, which doubled the messages,
 so a worker's chunks may use the shares of both lanes. The step from nothing to the full rate delays events by up to 3.5 s, and fetches about 60 MB twice.
 
+A replay of 1.2 GB on 16 such shards, with nodes that split 37 MB/s, fetched 116 MB in its first 4 s and the rest in the next 4 s, each byte once. That is about 5M events/s at 250 ms.
+Fresh events took at most 2.5 s.
+
 ## What stands in the way
 
 - Each turn costs one message for each replica, so the messages per event grow with the shards: about 90 a second for each replica at 6M events/s on 64 shards, by the last column, against 72 with three stripes.
   Longer turns would add their own duration to the time until an event is visible.
+- The simulator has no TCP. A new worker's first fetches on a long link are slow, and may be repeated elsewhere until its connections are warm.
 - A mirror answers all replicas, at most 1,000 times a second, and plans each chunk. Several hundred shards need a second level.

@@ -230,8 +230,8 @@ final class ChunkFetcher {
             ? context
                 .loader()
                 .loadChunk(
-                    load, context.routing(), () -> requestsByFetchNumber.remove(fetch.number()))
-            : worker.loadChunk(load, context.routing().getPartCount());
+                    load, context.getRouting(), () -> requestsByFetchNumber.remove(fetch.number()))
+            : worker.loadChunk(load, context.getRouting().getPartCount());
     context
         .environment()
         .loop()

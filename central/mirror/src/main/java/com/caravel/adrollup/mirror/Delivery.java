@@ -29,6 +29,10 @@ final class Delivery {
 
   /** Adds chunk and returns true, unless the response is full. */
   boolean offerChunk(Chunk chunk) {
+    if (chunk instanceof Chunk.Local local && !local.routing().hasShard(shardId)) {
+      // The shard has stopped folding since its request.
+      return false;
+    }
     long length =
         switch (chunk) {
           case Chunk.Local local -> local.getFrames(shardId).length;

@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Mirrors one site group for one fixed list of shards. Event loop only. */
+/** Mirrors one site group until a shard is added. Event loop only. */
 final class GroupMirror implements CacheShare.User {
   /**
    * Readers ask again at once. Those that do not have left, and fetching for them wastes the link.
@@ -56,6 +56,7 @@ final class GroupMirror implements CacheShare.User {
   private final ReaderDelays readerDelays = new ReaderDelays();
   private final CoverageDelta.Encoder encoder;
   private final Map<String, Waiter> waitersByReader = new TreeMap<>();
+  private Routing routing;
   private Coverage known = Coverage.EMPTY;
   private Connectivity connectivity = Connectivity.UNREACHABLE;
   private @Nullable String problem;
@@ -85,11 +86,11 @@ final class GroupMirror implements CacheShare.User {
     poller =
         new InventoryPoller(environment, client, disks, group.nodes(), this::processInventories);
     ChunkIndex index = new ChunkIndex();
-    Routing routing = new Routing(environment.topology());
+    routing = new Routing(environment.topology());
     var workers =
         new WorkerSelector(
             environment, loader, index, group.name(), sessionId, routing.getPartCount());
-    context = new MirrorContext(environment, client, loader, workers, poller, index, routing);
+    context = new MirrorContext(environment, client, loader, workers, poller, index, () -> routing);
     freshLane = new FreshLane(context, this::scheduleNotification, this::notifyReaders);
     backlogLane = new BacklogLane(context, freshLane);
     releaser = new Releaser(context);
@@ -98,7 +99,7 @@ final class GroupMirror implements CacheShare.User {
   }
 
   CompletableFuture<Message<FreshResponse>> readFresh(String nodeName, FreshRequest request) {
-    context.routing().checkShard(request.shardId());
+    routing.checkShard(request.shardId());
     Cursor cursor = request.cursor();
     boolean resumed = cursor.sessionId() == sessionId;
     readerDelays.recordRequest(nodeName, resumed, context.getNowMs());
@@ -123,7 +124,7 @@ final class GroupMirror implements CacheShare.User {
 
   CompletableFuture<Message<BacklogResponse>> readBacklog(String nodeName, BacklogRequest request) {
     recordActivity();
-    context.routing().checkShard(request.shardId());
+    routing.checkShard(request.shardId());
     return backlogLane.readBatches(
         nodeName, request, new Delivery(request.shardId(), request.maxBytes()));
   }
@@ -185,9 +186,17 @@ final class GroupMirror implements CacheShare.User {
     return waitersByReader.isEmpty() && context.getNowMs() > unusedExpiryMs;
   }
 
-  boolean isCompatibleWith(Topology topology) {
-    return topology.findGroup(group.name()) != null
-        && context.routing().hasSameParts(new Routing(topology));
+  /**
+   * Adopts the shards of topology, or returns false if this mirror must end. It continues when a
+   * split retires a parent, so that doubling the shards does not restart it for each.
+   */
+  boolean applyTopology(Topology topology) {
+    Routing successor = new Routing(topology);
+    if (topology.findGroup(group.name()) == null || !routing.hasAllParts(successor)) {
+      return false;
+    }
+    routing = successor;
+    return true;
   }
 
   @Override
@@ -297,7 +306,7 @@ final class GroupMirror implements CacheShare.User {
 
   /** Returns the time after a notification during which the unread chunks do not justify one. */
   private long getSizeDelayMs() {
-    return freshLane.getUnreadBytes() < MIN_RESPONSE_BYTES * context.routing().getPartCount()
+    return freshLane.getUnreadBytes() < MIN_RESPONSE_BYTES * routing.getPartCount()
         ? MirrorSettings.getSmallUpdateIntervalMs(environment.topology())
         : 0;
   }

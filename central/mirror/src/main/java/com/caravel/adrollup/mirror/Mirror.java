@@ -50,7 +50,7 @@ public final class Mirror {
     Rpc rpc = environment.rpc();
     environment
         .topologyStore()
-        .addListener(topology -> closeMirrors(mirror -> !mirror.isCompatibleWith(topology)));
+        .addListener(topology -> closeMirrors(mirror -> !mirror.applyTopology(topology)));
     rpc.register(
         MirrorProtocol.READ_FRESH,
         (caller, request) ->

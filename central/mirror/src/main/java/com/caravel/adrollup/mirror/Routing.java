@@ -8,6 +8,7 @@ import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Divides batches into numbered parts, one for each folding shard. Immutable. */
 final class Routing {
@@ -20,8 +21,15 @@ final class Routing {
     shardRanges = shards.stream().map(Shard::range).toList();
   }
 
-  boolean hasSameParts(Routing other) {
-    return shardIds.equals(other.shardIds) && shardRanges.equals(other.shardRanges);
+  /** Returns whether a chunk of this routing can serve every shard of other. */
+  boolean hasAllParts(Routing other) {
+    return IntStream.range(0, other.getPartCount())
+        .allMatch(
+            index -> {
+              int shardId = other.shardIds.get(index);
+              return hasShard(shardId)
+                  && shardRanges.get(getPartIndex(shardId)).equals(other.shardRanges.get(index));
+            });
   }
 
   int getPartCount() {

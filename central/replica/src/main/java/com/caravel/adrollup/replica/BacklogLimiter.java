@@ -16,14 +16,17 @@ final class BacklogLimiter {
   private static final long MIN_QUERIES_PER_SECOND = 15;
 
   private final ReplicaContext context;
+  private final Runnable resumeListener;
   private final LongAdder queryCount = new LongAdder();
   private long windowStartMs;
   private boolean limited;
+  private boolean resumeScheduled;
 
   /** The time at which the rate allows all rows so far. */
   private double allowedAtMs = Double.NEGATIVE_INFINITY;
 
-  BacklogLimiter(ReplicaContext context) {
+  BacklogLimiter(ReplicaContext context, Runnable resumeListener) {
+    this.resumeListener = resumeListener;
     this.context = context;
     windowStartMs = context.getNowMs();
   }
@@ -43,16 +46,28 @@ final class BacklogLimiter {
     }
   }
 
-  /** Returns how long the next backlog task must wait. */
-  long computeDelayMs() {
-    long nowMs = context.getNowMs();
-    return limited
-        ? Math.clamp((long) Math.ceil(Math.max(0, allowedAtMs - nowMs)), 0, QUERY_WINDOW_MS)
-        : 0;
+  /** Returns whether rowCount rows may be folded now. If not, the resume listener runs later. */
+  boolean admitRows(long rowCount) {
+    double delayMs = allowedAtMs - context.getNowMs();
+    if (!limited || delayMs <= 0) {
+      recordRows(rowCount);
+      return true;
+    }
+    if (!resumeScheduled) {
+      resumeScheduled = true;
+      context
+          .getLoop()
+          .schedule(Math.min(QUERY_WINDOW_MS, (long) Math.ceil(delayMs)), this::resumeFolding);
+    }
+    return false;
   }
 
-  /** Accounts for a backlog task that starts now. */
-  void recordRows(long rowCount) {
+  private void resumeFolding() {
+    resumeScheduled = false;
+    resumeListener.run();
+  }
+
+  private void recordRows(long rowCount) {
     long nowMs = context.getNowMs();
     double rowsPerSecond =
         (double) context.environment().settings().get(ReplicaSettings.BACKLOG_RATE_PER_CORE)

@@ -87,7 +87,6 @@ final class FoldQueue {
   private final Map<String, Long> backlogSizesByGroup = new HashMap<>();
   private final DecodingSpeed decodingSpeed = new DecodingSpeed();
   private final BacklogLimiter backlogLimiter;
-  private boolean backlogDelayed;
   private Coverage queued = Coverage.EMPTY;
   private Coverage deferred = Coverage.EMPTY;
   private Set<Long> damagedDays = Set.of();
@@ -106,10 +105,10 @@ final class FoldQueue {
     this.handoffLog = handoffLog;
     this.context = context;
     this.watermarks = watermarks;
-    backlogLimiter = new BacklogLimiter(context);
     maxQueuedBytes = Math.clamp(budgetBytes / 8, 1, 64 << 20);
     freshQueue = new LaneQueue(Math.min(budgetBytes / 3, MAX_ACTIVE_BYTES));
     backlogQueue = new LaneQueue(freshQueue.maxActiveBytes / 2);
+    backlogLimiter = new BacklogLimiter(context, () -> startTasks(backlogQueue));
   }
 
   /** Returns the payload size that one request on lane may ask for; 0 if its queue is full. */
@@ -250,6 +249,10 @@ final class FoldQueue {
     }
   }
 
+  private static long countRows(Task task) {
+    return task.content().frames().stream().mapToLong(FoldQueue::countRows).sum();
+  }
+
   /** Returns at least 1, so that empty and undecodable batches can be tasks of their own. */
   private static int countRows(BatchFrame frame) {
     try {
@@ -262,7 +265,7 @@ final class FoldQueue {
   private void startTasks(LaneQueue queue) {
     while (!queue.tasks.isEmpty()
         && queue.activeBytes < queue.maxActiveBytes
-        && (queue == freshQueue || admitBacklogTask())) {
+        && (queue == freshQueue || backlogLimiter.admitRows(countRows(queue.tasks.element())))) {
       Task task = queue.tasks.remove();
       queue.queuedBytes -= task.content().getSizeBytes();
       queue.activeBytes += task.activeBytes();
@@ -289,28 +292,6 @@ final class FoldQueue {
       queue.waiters.clear();
       waiters.forEach(Runnable::run);
     }
-  }
-
-  /** Returns whether the next backlog task may start now. If not, it starts later by itself. */
-  private boolean admitBacklogTask() {
-    long delayMs = backlogLimiter.computeDelayMs();
-    if (delayMs == 0) {
-      backlogLimiter.recordRows(
-          backlogQueue.tasks.element().content().frames().stream()
-              .mapToLong(FoldQueue::countRows)
-              .sum());
-    } else if (!backlogDelayed) {
-      backlogDelayed = true;
-      context
-          .getLoop()
-          .schedule(
-              delayMs,
-              () -> {
-                backlogDelayed = false;
-                startTasks(backlogQueue);
-              });
-    }
-    return delayMs == 0;
   }
 
   /** The backlog yields to compaction before fresh batches have to. */

@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.mirror.MirrorProtocol;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.ShardState;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.model.topology.TopologyBuilder;
 import com.caravel.adrollup.transport.Envelope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -63,6 +69,36 @@ class FanOutTest {
     assertThat(fixture.writeFor(5_000)).isLessThan(3_500);
     assertThat(fixture.writeFor(3_000)).isLessThan(1_500);
     fixture.awaitConvergence(3_000);
+  }
+
+  @Test
+  void keepsItsMirrorWhenAShardStopsFolding() {
+    var fixture = new ReplicationFixture(4, 2, Settings.DEFAULTS);
+    Topology initial = fixture.simulation.getTopology();
+    List<String> names = List.of("child-1", "child-2", "child-3");
+    var child =
+        new Shard(2, initial.getShard(0).range().split(2).getFirst(), names, ShardState.JOINING);
+    var builder = new TopologyBuilder(initial).putShard(child);
+    for (String name : names) {
+      builder.putNode(new NodeSpec(name, NodeRole.CENTRAL, 1, name + ":1", "http://" + name));
+    }
+    Topology joining = builder.build();
+    names.forEach(name -> fixture.simulation.addMachine(name, joining));
+    var store = fixture.getEnvironment(fixture.getCandidate(0)).topologyStore();
+    fixture.simulation.await(store.install(joining));
+    fixture.writeFor(4_000);
+    long backlogBytes = getBacklogBytes(fixture);
+
+    var _ = store.install(new TopologyBuilder(joining).removeShard(child).build());
+
+    assertThat(fixture.writeFor(4_000)).isLessThan(1_000);
+    assertThat(getBacklogBytes(fixture)).isEqualTo(backlogBytes);
+    fixture.awaitConvergence(2_000);
+  }
+
+  private static long getBacklogBytes(ReplicationFixture fixture) {
+    var status = fixture.getMirrorStatus(fixture.getCandidate(0));
+    return status.trafficByGroup().get(ReplicationFixture.SITE).backlogBytes();
   }
 
   private static Map<String, Long> sumMirrorBytes(ReplicationFixture fixture) {
