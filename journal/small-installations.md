@@ -99,6 +99,9 @@ In a profile of those threads, writing the days took 22%, verifying them 23%, an
 Early sealing exists for serving tables, so days too small for those now wait until they are stable again. That defers the work, and does not remove it. The benchmarks count any early sealing for the history. Updates of the union take at most a sixth of the time instead of half, and training a symbol table, 6% of that profile, skips the candidates that cannot win.
 Neither gain was measured by itself. The rest is about two CPU seconds for each small day, once.
 
+A sealed history also makes live events dearer: each new value is searched in the union of the days' dictionaries, which took 12 CPU seconds for about a million events on three replicas. A union that is too large
+for a heap copy now keeps each block's first value there. A search of 200,000 placements takes 1.1 µs instead of 2.3 (one run of each, side by side).
+
 ## A later comparison
 
 The same benchmark ran again with sealed days and [cheaper scans](ad-hoc-tail.md), alternating with 0.1.0. The table has the medians and ranges of three runs. The host was busy:

@@ -25,6 +25,8 @@ final class SortedValues {
   static final int BLOCK_UNIT_BYTES = 16;
   static final int LONG_LENGTH_FLAG = 0x80;
 
+  private static final long ARRAY_OVERHEAD_BYTES = 24;
+
   /** A search costs about as much as reading this many values. */
   private static final int READS_PER_SEARCH = 16;
 
@@ -53,6 +55,9 @@ final class SortedValues {
   private final CachedCopy<SymbolTable> symbols;
   private final CachedCopy<DecodedValues> copy;
 
+  /** Lets a search read one block, if all values are too large for a copy. */
+  private final CachedCopy<byte[][]> firstValues;
+
   SortedValues(ByteSource source, Location location) {
     this.source = source;
     this.location = location;
@@ -67,6 +72,11 @@ final class SortedValues {
             location.totalBytes() + DecodedValues.MAX_INDEX_BYTES_PER_VALUE * location.count(),
             location.count(),
             () -> new DecodedValues(location.count(), (int) location.totalBytes(), createReader()));
+    firstValues =
+        new CachedCopy<>(
+            location.totalBytes() / BLOCK_VALUE_COUNT + ARRAY_OVERHEAD_BYTES * countBlocks(),
+            countBlocks(),
+            this::readFirstValues);
   }
 
   int getCount() {
@@ -93,11 +103,16 @@ final class SortedValues {
       return decoded.findRank(value);
     }
     Reader reader = THREAD_READERS.get();
+    byte[][] firsts = firstValues.findValue(READS_PER_SEARCH);
     int endRank =
         BLOCK_VALUE_COUNT
             * BinarySearch.findFirst(
-                Math.ceilDiv(getCount(), BLOCK_VALUE_COUNT),
-                block -> reader.compareValue(this, block * BLOCK_VALUE_COUNT, value) > 0);
+                countBlocks(),
+                block ->
+                    (firsts != null
+                            ? Arrays.compareUnsigned(firsts[block], value)
+                            : reader.compareValue(this, block * BLOCK_VALUE_COUNT, value))
+                        > 0);
     for (int rank = Math.max(0, endRank - BLOCK_VALUE_COUNT);
         rank < Math.min(endRank, getCount());
         rank++) {
@@ -107,6 +122,17 @@ final class SortedValues {
       }
     }
     return -1;
+  }
+
+  private int countBlocks() {
+    return Math.ceilDiv(getCount(), BLOCK_VALUE_COUNT);
+  }
+
+  private byte[][] readFirstValues() {
+    IntFunction<byte[]> reader = createReader();
+    byte[][] values = new byte[countBlocks()][];
+    Arrays.setAll(values, block -> reader.apply(block * BLOCK_VALUE_COUNT));
+    return values;
   }
 
   /** Returns {@link #getValue} for one thread, whose ranks mostly ascend. It caches nothing. */
