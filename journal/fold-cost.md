@@ -18,6 +18,8 @@ that had taken 10.2 took 13.7. The site's work hardly changed, so it shows the n
 In `bin/benchmark lifetime` with its defaults, run side by side, a replica's cost fell from 6.93 to 6.49 µs. Nearly all of that is in sealing and recounts: folds and merges of
 such sparse data gained nothing. The target of 12 µs for all copies, with serving tables, is **missed**.
 
+A backfill of 6M events over 35 days (`--event-rate 150000 --duration 40s --speedup 75600 --recount-interval 1m --idle 5m`) fell from 7.13 to 6.53 µs, of which sealing is 3.62.
+
 Requests of 300 events at 29,000 events/s cost the site 19.0 µs per event, against a target of 7: **missed**. Disk threads take 6.7, network threads 6.2, parsing 2.3 and HTTP 2.1.
 About 8.5 of it is in the kernel, with 3.3 in `fdatasync`. Fewer syncs would mean delaying acknowledgements.
 

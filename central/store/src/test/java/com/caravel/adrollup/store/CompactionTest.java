@@ -111,14 +111,14 @@ class CompactionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 2", "16, 4"})
-  void dividesAFlushAfterFoldsHaveWaitedIfThereAreManyCores(
-      int coreCount, int expectedSegmentCount) {
+  @CsvSource({"4, 24000, 2", "16, 24000, 4", "16, 9600, 2"})
+  void dividesASmallFlushAfterFoldsHaveWaitedIfThereAreManyCores(
+      int coreCount, String segmentRows, int expectedSegmentCount) {
     StoreFixture fixture =
         new StoreFixture(
             1,
             Settings.DEFAULTS
-                .with(StoreSettings.SEGMENT_ROWS.key(), "24000")
+                .with(StoreSettings.SEGMENT_ROWS.key(), segmentRows)
                 .with(StoreSettings.MEMTABLE_ROWS.key(), "250"),
             loop ->
                 new ForwardingLoop(new SlowBackgroundLoop(loop, CompletableFuture::new)) {

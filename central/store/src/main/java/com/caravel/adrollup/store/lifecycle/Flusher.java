@@ -56,7 +56,6 @@ final class Flusher {
 
   private static final int MIN_DAYS_PER_TASK = 32;
 
-  // The segments of urgent tasks must be merged, which only a machine with many cores can afford.
   private static final int CORES_PER_URGENT_TASK = 4;
   private static final int MAX_URGENT_TASK_COUNT = 4;
 
@@ -333,16 +332,20 @@ final class Flusher {
     return tasks;
   }
 
-  /** Further tasks must write segments that need no merge, unless folds wait for flushes. */
+  /**
+   * Further tasks must not cause a merge, whose writes would slow a saturated disk further. Rows
+   * that need one anyway are divided if folds wait for flushes.
+   */
   private int countTasks(long rowCount) {
     double largeRows =
         TASK_SIZE_MARGIN * state.getLimits().compactionPolicy().getLargeSegmentRows();
     int parallelism = state.getLoop().getParallelism(WorkerPool.FOLD);
+    if (rowCount >= largeRows) {
+      return Math.clamp((long) (rowCount / largeRows), 1, parallelism);
+    }
     int maxUrgentCount =
         isBehind ? Math.clamp(parallelism / CORES_PER_URGENT_TASK, 1, MAX_URGENT_TASK_COUNT) : 1;
-    return Math.max(
-        Math.clamp((long) (rowCount / largeRows), 1, parallelism),
-        Math.clamp((long) (2 * MAX_URGENT_TASK_COUNT * rowCount / largeRows), 1, maxUrgentCount));
+    return Math.clamp((long) (2 * MAX_URGENT_TASK_COUNT * rowCount / largeRows), 1, maxUrgentCount);
   }
 
   /**
