@@ -57,7 +57,8 @@ Another 3.5 million followed the cutoff, a fifth of them in memtables. Three cli
 | The same, by publisher or placement | 2% | 552 | 369 | 2,563 | 2,384 |
 | Mean | | 89 | 48 | 232 | 190 |
 
-Both builds warmed up for a fixed time, in which the earlier one ran a quarter as many reports, so the gain is overstated. The nodes share their cores and caches, and the compiler was still active, so a real node should be faster. The newest rows did not change, which favors the memtables' rollups. The segments were too small for provisional cubes,
+Both builds warmed up for a fixed time, in which the earlier one ran a quarter as many reports, so the gain is overstated. A later build had a mean of 60 while the machine was busier.
+The nodes share their cores and caches, and the compiler was still active, so a real node should be faster. The newest rows did not change, which favors the memtables' rollups. The segments were too small for provisional cubes,
 which does not. The other changes were not measured one by one.
 
 In the simulator, with zones 40 ms apart, dashboards on buckets and summaries took under 20 ms longer, and those on partitions at most two round trips. With a zone paused, no report took 2 s.
