@@ -67,7 +67,7 @@ Local clusters on four cores of a machine with a load average of about 130, with
 | Upload of 100,000 entries | Not run | 7.3 s |
 | Upload of one entry beside those 100,000, median of 7 | Not run | 0.44 s |
 
-A small write costs more than before: four rounds among the voters precede its distribution. The change feed's record of a read takes that path too.
+A small write costs more than before: four rounds among the voters precede its distribution.
 
 `ZonesIT`, with zones 40 ms apart, timed a catalog upload, two changes of a void and then a statement from the fault: 5.8 s with two nodes killed, 10.3 s with a zone cut off, 5.9 s with a zone destroyed, and 7.2 s without a fault.
 
@@ -79,13 +79,34 @@ A small write costs more than before: four rounds among the voters precede its d
 | The second accept; a read's decision of a pending entry | Not by 12 seeds of `LogModelTest`, so each has a scripted case in `MetadataLogTest` |
 | The deletion's check of unbilled amounts | `bin/simulate --billing`, seed 1 |
 
-### Open: a statement that stalled under overload
+### Competing proposers
 
-Two history checks with 9 nodes on 4 saturated cores created no statement after their last kill; the second waited 300 s. The voters were up. The nodes' logs were not kept, so the cause is unknown.
-The same seed at 200 events/s and 20,000 closed-day events, instead of 3,000 and 2,000,000, ran to its end with 11 statements checked. Its faults were of the same kinds, on partly other nodes.
+Under overload the first voter answers some clients too late, and they select the second. The two proposers then preempted each other, and a client whose change failed moved to yet another one.
+In the simulator, with 240 ms between the voters and one client 400 ms from the first, 27 of 48 changes failed, and that client committed one in a minute.
 
-That run logged 109 writes of the change feed's read records that exceeded their 2 s, and 7 failures from competing proposers. One hypothesis is that this contention sustains itself:
-a client changes its proposer after a failure, and `Proposer.MAX_BACKOFF_MS` is 100 ms even if a round takes seconds. Repeat the full load on more cores, and try a backoff in proportion to the round's duration.
+| Option | Result |
+|---|---|
+| A backoff in proportion to the round | Not built: a busy first voter starves the second, whose base is outdated after every wait |
+| Clients follow a hint to the last proposer | Not built: a paused proposer would cost each client a timeout |
+| A preempted proposer forwards its changes to the earlier one | Chosen. No change fails, and each client commits at least 10. |
+
+A change whose proposer was paused took 7.4 s even with pings of the proposer: a copy from it waited 5 s, and the next proposer's first round, which is always preempted, waited 2 s for its vote. It now takes under 3.5 s.
+
+### Reports with a log position
+
+A replica records its new days and advertisers before such a report reads them. Through the log, that made reports wait for the voters. The record now goes to the replica's disk and to one peer's
+own record, enters the log in the background, and meanwhile travels with the change feed's probe of each process.
+
+| Median of a report with a new advertiser; 2 shards, 6 clients, 15 s, one run each | 0.3.0 | Through the log | Now |
+|---|---|---|---|
+| No fault | 0.23 s | 0.25 s | 0.23 s |
+| One replica of each shard paused | 0.22 s | 0.81 s | 0.23 s |
+| Two paused | 0.24 s | 2.2 s | 0.24 s |
+
+### A voter that is dead at the upgrade
+
+A new log still needs all three voters, or `--skip-vote`. Letting two start it is unsafe: A and C start it without B; later C is down, A has a disk from before the upgrade, and B returns.
+A and B then cannot tell that from a first start, and begin a second log. All of those faults are tolerated. Other shards' nodes could serve as witnesses, but a cluster of one shard has none.
 
 ## Report definitions stay outside
 
@@ -93,6 +114,7 @@ The plan was to move them too. They are immutable until cancelled, so they need 
 
 - Each shard may hold 100,000, and one can list 10,000 advertisers. In the log, any `report` token could put gigabytes on every node, and into every voter's catch-up. A smaller limit would break the documented one.
 - Every node rebuilds the index of a kind when it changes. The 0.44 s above, for 100,000 documents, would recur with each submission.
+- A submission needs two replicas of any one shard, and one round trip. Through the log it would need the first shard, and a read and a write, which took 0.31 s in the simulator with zones 40 ms apart.
 - A lookup would still ask the shard's nodes, which have the runs.
 
 They now share the log's `QuorumCall`.

@@ -10,7 +10,22 @@ The deletion protocol, which has the most fields and all the transitions that bi
 
 It is still stored as settings. Site nodes of 0.3.0 must read the floors, purges, lineage and lateness there until the feature level is raised, and a topology is signed, so no node can convert it. Typed
 fields would therefore be a second encoding beside the first for this whole release, and about 120 files would read through both. The next release upgrades only clusters that can have level 3:
-it can store the record as a topology field, and delete the text formats. The lateness and lineage settings should become records in the same way.
+it can store the record as a topology field, and delete the text formats.
+
+`LatenessState` and `LineageState` are records of the same kind. No other product code names their settings, so only their `read` and `encodeValues` would change with the storage.
+
+## Ending a deletion without its command
+
+A fence is a signed topology version, so only the operator could remove one. A command that was killed, or whose fence was committed after it had given up, left sites refusing events and statements waiting.
+
+| Option | Why not |
+|---|---|
+| A fence that expires by the sites' clocks | A fast clock would admit events that the deletion's check has not seen. Sites of 0.3.0 would ignore it. |
+| The command signs the deleting version in advance | An expiry's barrier is known only after the fence. |
+| The fence carries the signature of its release | Every site node would hold a valid successor, and a compromised one could fork the topology. |
+
+The command instead stores that signature in the metadata log before it publishes the fence, and renews a lease. `DeletionMonitor` publishes the release after 60 s without a renewal. The log orders it with the deleting version,
+so the lease matters only for liveness. The version that ends the trimming of open voids is signed in the same way, so the trimming moved to the central nodes too.
 
 ## A recorded closing of periods
 
