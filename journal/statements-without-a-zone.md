@@ -14,6 +14,7 @@ Statements must continue within 30 s of a zone's loss. At a light load they paus
 | A scheduled run with its 20 s timeouts, behind which statements queue | Read in the code | While a statement waits, every run has the short timeouts. |
 | A changed snapshot counted as a replica's failure, so the query went on to the dead one | 4 to 8 s in the simulator's traces | The check returns a result instead. |
 | The audit of a site that was cut off during the statement | 40 s, its timeout | The statement polls the sites, and starts again without that one. |
+| A read that was in flight when its site was cut off | 20 s, its timeout, in seed 27 | It ends once a statement has found that node unreachable. |
 | Each node finding out alone that a site is cut off | 5 s for each coordinator, and 2 s at each step of an audit | Nodes share and remember the timeouts. |
 
 **Wrong guess.** The failure detector was the first suspect. Its changes alone left the simulated pauses of a lost zone as they were, at 11 to 26 s. The traces then showed the query that waited for the dead replica.
@@ -23,7 +24,12 @@ Statements must continue within 30 s of a zone's loss. At a light load they paus
 The longest time without a statement in `bin/simulate --zones`, in simulated seconds. It includes the time before the failure, and backfills arrive every 250 ms, so a statement often needs two runs.
 The simulator does not model the cost of sums or lookups.
 
-TABLE
+| Failure | Seeds 0 to 15 before these changes | The same seeds after them | Seeds 0 to 47 |
+|---|---|---|---|
+| A zone is destroyed, paused or cut off | 10.6 to 21.5 | 9.0 to 16.8 | 6.8 to 17.4 |
+| A zone is cut off with a site | 38.7 to 72.5 | 18.2 to 21.7 | 10.4 to 28.0 |
+
+Reports paused for at most 0.4 s, of which 0.25 s is the client's interval.
 
 `SumAuditRunTest` requires an audit without any lookup after concurrent runs, a killed coordinator, an empty disk, and under continuous ingest. With sums that are erased when read, the first two fail.
 

@@ -105,6 +105,21 @@ final class FailureDetector {
     return Futures.await(response);
   }
 
+  /**
+   * Blocks until response completes.
+   *
+   * @throws ServiceException if a statement waits, and has found siteNode unreachable
+   */
+  <T> T awaitSiteResponse(String siteNode, CompletableFuture<T> response)
+      throws InterruptedException {
+    while (!environment.threads().awaitCompletion(response, StatementGate.NODE_TIMEOUT_MS)) {
+      if (isStatementWaiting() && hasSiteNodeTimedOut(siteNode)) {
+        throw createError("node=%s has not answered a statement".formatted(siteNode));
+      }
+    }
+    return Futures.await(response);
+  }
+
   /** Pings the nodes whose calls are slow, so that their timeouts run concurrently. */
   void startPings(Map<String, ? extends CompletableFuture<?>> callsByNode)
       throws InterruptedException {

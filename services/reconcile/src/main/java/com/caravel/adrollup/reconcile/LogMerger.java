@@ -49,6 +49,7 @@ final class LogMerger {
       @Nullable CompletableFuture<List<LogRecord>> prefetch) {}
 
   private final NodeEnvironment environment;
+  private final FailureDetector detector;
   private final LogClient client;
   private final Map<String, PacedLogClient> clientsByGroup = new HashMap<>();
   private final BiConsumer<String, RuntimeException> failureListener;
@@ -59,8 +60,10 @@ final class LogMerger {
   /** Creates a reader that gives up all ranges of a site node after telling failureListener. */
   LogMerger(
       NodeEnvironment environment,
+      FailureDetector detector,
       LogClient client,
       BiConsumer<String, RuntimeException> failureListener) {
+    this.detector = detector;
     this.environment = environment;
     this.client = client;
     this.failureListener = failureListener;
@@ -88,7 +91,8 @@ final class LogMerger {
       Cursor cursor = cursors.remove();
       try {
         List<LogRecord> records =
-            Futures.await(
+            detector.awaitSiteResponse(
+                cursor.siteNode(),
                 cursor.prefetch() != null
                     ? cursor.prefetch()
                     : fetchRecords(cursor.siteNode(), cursor.request()));

@@ -179,7 +179,7 @@ final class SiteLogs {
 
   /** Opens a reader of the retained part of batches. A node whose read fails is not used again. */
   LogMerger openReader(Coverage batches) {
-    LogMerger reader = new LogMerger(environment, logClient, this::recordFailure);
+    LogMerger reader = new LogMerger(environment, detector, logClient, this::recordFailure);
     assignBatches(batches).forEach(reader::addRanges);
     return reader;
   }

@@ -6,7 +6,6 @@ import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.store.FoldSum;
-import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -204,7 +203,10 @@ final class SumAudit {
                     remaining.subList(0, Math.min(remaining.size(), MAX_REQUEST_RANGE_COUNT)),
                     hashRangeEnds));
         List<BatchSummer.RangeSums> sums =
-            Futures.await(
+            client
+                .detector()
+                .awaitSiteResponse(
+                    siteNode,
                     environment
                         .rpc()
                         .call(
