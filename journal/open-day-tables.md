@@ -77,7 +77,7 @@ After a replay on 66 machines, dashboards had a p99 of 1.2 s with these tables a
 | Cause | Evidence | Change |
 |---|---|---|
 | Each flush of a replay mixed old times of saving with fresh ones, so it spanned every cutoff since the cut. Replicas refused those cutoffs. | `everyReportReadsTablesDuringAndAfterAReplay` reproduces it. | A flush writes separate segments on either side of each kept cutoff. |
-| The idle day was then merged across its last cutoff. | 33 to 41 cores of background threads. This was inferred, and not reproduced. | Idle days stay divided for 10 minutes. |
+| The idle day was then merged across its last cutoff. | 33 to 41 cores of background threads. This was inferred, and not reproduced. | Idle days stay divided for 10 minutes, and keep their large cubes. Background threads took 52 cores after the larger replay. |
 | Each replica hashed the whole backlog for its digests, on one thread. | 17 to 34 cores of exports without a build, nearly all in hashing | Flushes sum the digests. |
 | The backlog's builds took up to all cores at normal priority, and a report could wait for the division of 32M rows at each cutoff that it tried. | 30 cores of builds and exports | Low priority for the backlog. Reports wait for at most 4M rows, and request larger divisions. |
 

@@ -105,6 +105,41 @@ class CutoffCompactionTest {
     }
   }
 
+  @Test
+  void anIdleDayThatGetsServingTablesLeavesItsLargeCubesApart() {
+    assertThat(countCubesOfAnIdleDay("1")).isGreaterThan(countCubesOfAnIdleDay("1000000"));
+  }
+
+  /** Flushes one large partition in one period and four in the next, and waits for two more. */
+  private static int countCubesOfAnIdleDay(String minTableDayRows) {
+    StoreFixture fixture =
+        new StoreFixture(
+            1,
+            Settings.DEFAULTS
+                .with(StoreSettings.SEGMENT_ROWS.key(), "2000")
+                .with(StoreSettings.ROLLUP_MIN_ROWS.key(), "1")
+                .with(StoreSettings.MIN_TABLE_DAY_ROWS.key(), minTableDayRows));
+    for (int flush = 0; flush < 5; flush++) {
+      fixture.getSimulation().runFor(flush == 1 ? PERIOD_MS : 5_000);
+      long nowMs = fixture.getSimulation().getTimeMs();
+      List<Event> events =
+          IntStream.range(0, 600)
+              .mapToObj(
+                  index ->
+                      Event.builder("event-" + index, nowMs, EventType.IMPRESSION, 7)
+                          .build()
+                          .withSavedAtMs(nowMs))
+              .toList();
+      fixture.await(
+          fixture
+              .getStore()
+              .fold(List.of(EventBatch.of(events)), Coverage.EMPTY, Map.of("us-east", nowMs)));
+      fixture.await(fixture.getStore().flush());
+    }
+    fixture.getSimulation().runFor(2 * PERIOD_MS);
+    return fixture.listPaths(".cube").size();
+  }
+
   private static long countDividedRows(StoreFixture fixture, long cutoffMs) {
     try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
       return snapshot.getSavedRows().countDividedRows(Grain.DAY.getCellStart(cutoffMs), cutoffMs);

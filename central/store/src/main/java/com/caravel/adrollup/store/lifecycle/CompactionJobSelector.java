@@ -37,6 +37,9 @@ final class CompactionJobSelector {
    */
   private static final int DIVIDED_PERIOD_COUNT = 2;
 
+  /** A large cube has at least this share of the largest segment, as a divisor. */
+  private static final int LARGE_CUBE_DIVISOR = 4;
+
   private final StoreState state;
 
   CompactionJobSelector(StoreState state) {
@@ -130,13 +133,26 @@ final class CompactionJobSelector {
           if (age.stablePeriodCount() < DIVIDED_PERIOD_COUNT
               && groups.dividesLargePartitions(partitions)) {
             return groups.dividePartitions(partitions).stream()
-                .flatMap(group -> policy.selectIdleJob(group, age).stream())
+                .flatMap(group -> policy.selectIdleJob(omitLargeCubes(group), age).stream())
                 .findFirst();
           }
           Optional<CompactionJob> rewrite =
               isWholeDay(partitions) ? policy.selectRewrite(day, age) : Optional.empty();
           return rewrite.or(() -> policy.selectIdleJob(partitions, age));
         });
+  }
+
+  /**
+   * Serving tables soon answer for the rows of one day's {@code group}, so joining its large cubes
+   * would only delay those.
+   */
+  private List<Partition> omitLargeCubes(List<Partition> group) {
+    long minRowCount = state.getLimits().compactionPolicy().maxSegmentRows() / LARGE_CUBE_DIVISOR;
+    return expectsServingTables(group.getFirst().getDayStartMs())
+        ? group.stream()
+            .filter(partition -> !partition.hasCube() || partition.getRowCount() < minRowCount)
+            .toList()
+        : group;
   }
 
   /** A wrong clock costs only speed. */
