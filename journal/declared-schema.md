@@ -64,6 +64,7 @@ These stores have 4M events in two dictionaries. With 8M events and more diction
 - **Formulas can be evaluated in doubles.** The property test found `revenue - cost - fee` losing all digits to cancellation. Integer parts are now exact.
 - **A dimension of its own costs one dictionary.** The live dictionary held each value twice, as a tuple and as that tuple's one value. With the URLs it filled twice as fast as needed.
 - **Every integer dimension is an id with a catalog name.** `names: true` added `line_item_name`, which collided with a declared dimension of that name.
+- **ClickHouse's views need only the five sums.** `SummingMergeTree` deletes a row of zeros, so groups with only declared types vanished: 319 of 2,030 answers differed. The views now have a column that is never 0.
 
 ## Open
 

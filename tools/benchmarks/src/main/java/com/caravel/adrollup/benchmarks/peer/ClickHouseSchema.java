@@ -71,12 +71,17 @@ record ClickHouseSchema(Schema schema) {
   private String createRollupQuery(Rollup rollup) {
     return """
         SELECT advertiser, bucket AS event_time, %1$s,
-          sum_impressions, sum_clicks, sum_conversions, sum_cost_micros, sum_revenue_micros
+          sum_impressions, sum_clicks, sum_conversions, sum_cost_micros, sum_revenue_micros%4$s
         FROM (SELECT advertiser, event_time - event_time %% %2$d AS bucket, %1$s, %3$s
           FROM events GROUP BY advertiser, bucket, %1$s)
         """
         .formatted(
-            String.join(", ", rollup.dimensions()), rollup.grainMs(), getDialect().rawSums());
+            String.join(", ", rollup.dimensions()),
+            rollup.grainMs(),
+            getDialect().rawSums(),
+            // SummingMergeTree deletes a row whose sums are all 0, as those of declared types can
+            // be.
+            schema.hasDeclaredTypes() ? ", toUInt64(1) AS part_count" : "");
   }
 
   private String createRawTable(String name, String columns, String defaultCodec) {
