@@ -126,6 +126,10 @@ class TableReportPropertyTest {
     try (TestTables tables = new TestTables()) {
       BuildLimits limits =
           seed % 4 == 3 ? BuildLimits.DEFAULT.withBytesPerEvent(100) : TestTables.TINY_LIMITS;
+      if (seed % 2 == 1) {
+        // The rollups of Kathmandu's days serve some of the reports.
+        limits = limits.withZones((_, _) -> Duration.ofMinutes(345).toMillis());
+      }
       List<Node> nodes = new ArrayList<>();
       for (int index = 0; index < 2; index++) {
         nodes.add(

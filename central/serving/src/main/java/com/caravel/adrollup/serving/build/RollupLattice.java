@@ -11,9 +11,9 @@ import java.util.stream.IntStream;
  * Numbers all rollups that a table can have. An id is the mixed-radix number of the depths, so a
  * rollup's id exceeds those of the others that it covers. Immutable.
  *
- * <p>Declared axes share the next digit, so a rollup has at most one of them. Few rollups of such a
- * table by quarter hour fit its budget, so the <i>regular</i> ids are daily ones. The same rollups
- * by quarter hour follow, and then the base, which has all axes.
+ * <p>If there are daily rollups, they have the <i>regular</i> ids, and the same rollups by quarter
+ * hour follow. Declared axes share one digit, so a rollup has at most one of them, and the base has
+ * a further id.
  */
 final class RollupLattice {
   /**
@@ -31,6 +31,9 @@ final class RollupLattice {
 
   /** The reads of a table that divide a day. A fifth of dashboards do, but each reads few days. */
   private static final double INTRADAY_SHARE = 0.15;
+
+  /** Those of ad hoc reports, which mostly have other zones: any with a key of days or less. */
+  private static final double AD_HOC_INTRADAY_SHARE = 0.6;
 
   /**
    * The built-in dimensions that a rollup may combine with a declared one. The base is cut by ads
@@ -81,8 +84,14 @@ final class RollupLattice {
     reportShares = new double[1];
   }
 
-  /** Reports that read nothing of {@code requiredAxis}, unless it is -1, use other tables. */
-  RollupLattice(List<Axis> definitions, List<AxisCodes> axes, int requiredAxis) {
+  /**
+   * Reports that read nothing of {@code requiredAxis}, unless it is -1, use other tables.
+   *
+   * @param hasLocalDays false for a section whose days are those of UTC. Its zone may be unknown,
+   *     and then daily rollups would only take the space of those that its dashboards read.
+   */
+  RollupLattice(
+      List<Axis> definitions, List<AxisCodes> axes, int requiredAxis, boolean hasLocalDays) {
     this.axes = axes;
     builtInAxisCount = (int) definitions.stream().filter(axis -> !axis.isDeclared()).count();
     int declaredCount = axes.size() - builtInAxisCount;
@@ -103,7 +112,7 @@ final class RollupLattice {
       steps[builtInAxisCount + index] = (index + 1) * builtInSize;
     }
     regularSize = (declaredCount + 1) * builtInSize;
-    size = declaredCount == 0 ? regularSize : 2 * regularSize + 1;
+    size = declaredCount > 0 ? 2 * regularSize + 1 : hasLocalDays ? 2 * regularSize : regularSize;
     depths = new int[size][steps.length];
     coveredIds = new int[size][];
     reportShares = new double[size];
@@ -119,16 +128,22 @@ final class RollupLattice {
       if ((requiredAxis < 0 || depths[id][requiredAxis] > 0)
           && (declaredCount == 0 || id >= builtInSize)) {
         int[] required = Arrays.copyOf(depths[id], builtInAxisCount);
-        reportShares[id] =
+        double dashboardShare =
             (countAxes(id) <= MAX_DASHBOARD_AXIS_COUNT ? DASHBOARD_SHARE : 0)
-                    * computeShare(
-                        required,
-                        fullDepths,
-                        DASHBOARD_LEADING_DIMENSION_SHARE,
-                        DASHBOARD_DIMENSION_SHARE)
-                + (1 - DASHBOARD_SHARE)
-                    * computeShare(
-                        required, fullDepths, AD_HOC_DIMENSION_SHARE, AD_HOC_DIMENSION_SHARE);
+                * computeShare(
+                    required,
+                    fullDepths,
+                    DASHBOARD_LEADING_DIMENSION_SHARE,
+                    DASHBOARD_DIMENSION_SHARE);
+        double adHocShare =
+            (1 - DASHBOARD_SHARE)
+                * computeShare(
+                    required, fullDepths, AD_HOC_DIMENSION_SHARE, AD_HOC_DIMENSION_SHARE);
+        reportShares[id] = dashboardShare + adHocShare;
+        if (isDaily(id)) {
+          reportShares[regularSize + id] =
+              INTRADAY_SHARE * dashboardShare + AD_HOC_INTRADAY_SHARE * adHocShare;
+        }
       }
     }
     for (int id = 0; isDaily(id); id++) {
@@ -138,7 +153,6 @@ final class RollupLattice {
                   Arrays.stream(coveredIds[id]),
                   Arrays.stream(coveredIds[id]).map(covered -> regularSize + covered))
               .toArray();
-      reportShares[regularSize + id] = INTRADAY_SHARE * reportShares[id];
     }
     Arrays.setAll(depths[getBaseId()], fullDepths::get);
     coveredIds[getBaseId()] = IntStream.range(0, size).toArray();

@@ -130,9 +130,9 @@ final class RollupSizes {
         }
       }
       shares[id] = Math.min(share, maxShare);
-      if (lattice.isDaily(id)) {
-        shares[lattice.regularSize + id] = shares[id];
-      }
+    }
+    if (lattice.isDaily(0)) {
+      System.arraycopy(shares, 0, shares, lattice.regularSize, lattice.regularSize);
     }
     return shares;
   }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,8 @@ final class SectionWriter {
 
   private final TableSpec spec;
   private final RowLayout layout;
-  private final RollupLattice lattice;
+  private final Function<Boolean, RollupLattice> latticeFactory;
+  private final Map<Boolean, RollupLattice> lattices = new HashMap<>();
   private final BuildLimits limits;
   private final BlockWriter writer;
   private final ScratchSpace scratch;
@@ -61,6 +63,9 @@ final class SectionWriter {
 
   private final List<Rollup> rollups = new ArrayList<>();
 
+  /** That of the current section. */
+  private RollupLattice lattice;
+
   /** The rollups of one section besides its base. */
   @SuppressWarnings("ArrayRecordComponent")
   private record Choice(
@@ -74,14 +79,15 @@ final class SectionWriter {
   SectionWriter(
       TableSpec spec,
       RowLayout layout,
-      RollupLattice lattice,
+      Function<Boolean, RollupLattice> latticeFactory,
       BuildLimits limits,
       BlockWriter writer,
       ScratchSpace scratch,
       Executor helpers) {
     this.spec = spec;
     this.layout = layout;
-    this.lattice = lattice;
+    this.latticeFactory = latticeFactory;
+    lattice = new RollupLattice(layout.axes);
     this.limits = limits;
     this.writer = writer;
     this.scratch = scratch;
@@ -95,16 +101,18 @@ final class SectionWriter {
   /** Writes the section of {@code rows}, which it consumes. Returns the offset of its rollups. */
   long writeSection(RowSet rows, SectionTotals section) throws IOException {
     rollups.clear();
+    int midnightQuarter =
+        rows.count() < limits.getMinRollupEntryCount(spec)
+            ? 0
+            : CellGrid.findMidnightQuarter(
+                limits.zones(), section.advertiser, Grain.DAY.getCellStart(spec.fromMs()));
+    lattice = lattices.computeIfAbsent(midnightQuarter != 0, latticeFactory);
     double budgetBytes = limits.bytesPerEvent() * section.eventCount;
     RowSet entries = writeRows(lattice.getBaseId(), rows, null, 0);
     if (entries.count() >= limits.getMinRollupEntryCount(spec) && budgetBytes > 0) {
       writeRareTypes(entries);
       TimeGrid dailyGrid =
-          lattice.isDaily(0)
-              ? new TimeGrid(
-                  CellGrid.findMidnightQuarter(
-                      limits.zones(), section.advertiser, Grain.DAY.getCellStart(spec.fromMs())))
-              : TimeGrid.QUARTER_HOURS;
+          lattice.isDaily(0) ? new TimeGrid(midnightQuarter) : TimeGrid.QUARTER_HOURS;
       int[] dailySlots = new int[layout.typeCount * layout.cellCount];
       Arrays.setAll(
           dailySlots,

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -265,12 +266,14 @@ public final class TableFileBuilder implements Closeable {
             : sortSections(layout);
     stagedRows.releaseRows();
     long minRowCount = limits.getMinRollupEntryCount(spec);
-    RollupLattice lattice =
-        totals.stream().allMatch(section -> section.rowCount < minRowCount)
-            ? new RollupLattice(codes)
-            : new RollupLattice(axes, codes, findPartitionAxis());
+    boolean hasOnlyBases = totals.stream().allMatch(section -> section.rowCount < minRowCount);
+    Function<Boolean, RollupLattice> lattices =
+        hasLocalDays ->
+            hasOnlyBases
+                ? new RollupLattice(codes)
+                : new RollupLattice(axes, codes, findPartitionAxis(), hasLocalDays);
     SectionWriter sectionWriter =
-        new SectionWriter(spec, layout, lattice, limits, writer, scratch, helpers);
+        new SectionWriter(spec, layout, lattices, limits, writer, scratch, helpers);
     List<Section> sections = new ArrayList<>();
     for (int index = 0; index < totals.size(); index++) {
       SectionTotals section = totals.get(index);

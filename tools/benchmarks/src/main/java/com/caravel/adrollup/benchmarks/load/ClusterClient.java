@@ -11,15 +11,19 @@ import com.caravel.adrollup.ingest.IngestParser;
 import com.caravel.adrollup.ingest.IngestRequest;
 import com.caravel.adrollup.ingest.InputSchema;
 import com.caravel.adrollup.ingest.ReadOptions;
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.batch.NamedBatch;
 import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.workload.Catalog;
 import com.caravel.adrollup.workload.DeliveryPlan;
 import com.caravel.adrollup.workload.WideSchema;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -150,6 +154,21 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
       // A split can remove every node that an older client knows.
       return selectClient(List.of(nodes.getLast())).sendRequest(query).getText();
     }
+  }
+
+  /** Gives each advertiser of {@code catalog} the time zone of its dashboards. */
+  public void uploadTimeZones(Catalog catalog) throws IOException, InterruptedException {
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    ArrayNode advertisers = body.putArray("advertisers");
+    for (int rank = 0; rank < Catalog.ADVERTISER_COUNT; rank++) {
+      advertisers
+          .addObject()
+          .put("id", Long.toString(catalog.getAdvertiserId(rank)))
+          .put("time_zone", catalog.getTimeZone(rank).getId());
+    }
+    var _ =
+        selectClient(getCentralNodes())
+            .sendRequest(ApiRequest.of("POST", "/v1/catalog").withJsonBody(body).asIdempotent());
   }
 
   /** Receives the whole answer without storing it, and returns an empty string. */

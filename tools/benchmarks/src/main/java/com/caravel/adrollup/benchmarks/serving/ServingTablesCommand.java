@@ -118,7 +118,10 @@ public final class ServingTablesCommand implements Callable<Integer> {
     BuildLimits limits =
         BuildLimits.DEFAULT
             .withBytesPerEvent(bytesPerEvent)
-            .withMemory(1L << 30, TupleList.MAX_BYTES);
+            .withMemory(1L << 30, TupleList.MAX_BYTES)
+            .withZones(
+                StandaloneStore.createZones(
+                    catalog, IntStream.range(0, Catalog.ADVERTISER_COUNT).boxed().toList()));
     List<Measurement> measurements = new ArrayList<>();
     try (ThreadEventLoop loop = new ThreadEventLoop(InMemoryNetwork::exitWithFailure);
         GeneratedTables tables =
@@ -184,11 +187,7 @@ public final class ServingTablesCommand implements Callable<Integer> {
             catalog,
             spec.dimensions(),
             spanDayCount,
-            limits
-                .withBytesPerEvent(BuildLimits.computeDeclaredBytesPerEvent(spec))
-                .withZones(
-                    StandaloneStore.createZones(
-                        catalog, IntStream.range(0, Catalog.ADVERTISER_COUNT).boxed().toList())))) {
+            limits.withBytesPerEvent(BuildLimits.computeDeclaredBytesPerEvent(spec)))) {
       System.out.println("Tables with declared dimensions:");
       printSizes(tables, catalog);
       TableReports reports = new TableReports(loop, tables);

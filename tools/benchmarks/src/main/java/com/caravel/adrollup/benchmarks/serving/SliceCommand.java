@@ -215,6 +215,7 @@ public final class SliceCommand implements Callable<Integer> {
         ClusterClient client = new ClusterClient(ClusterFile.read(root))) {
       SliceRun run = new SliceRun(host, client, days, concurrency);
       if (!Files.exists(loadedFile)) {
+        run.uploadTimeZones();
         run.loadEvents();
         Files.createFile(loadedFile);
       }

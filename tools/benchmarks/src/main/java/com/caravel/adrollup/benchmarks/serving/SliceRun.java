@@ -29,6 +29,7 @@ import java.util.stream.LongStream;
 final class SliceRun {
   private static final Duration TIMEOUT = Duration.ofHours(6);
   private static final Duration IDLE_DURATION = Duration.ofSeconds(10);
+  private static final int MAX_UPLOAD_ATTEMPTS = 120;
   private static final int BATCH_EVENT_COUNT = 8_192;
 
   /** Today, and the days within {@code max_lateness}. */
@@ -57,6 +58,21 @@ final class SliceRun {
     this.days = days;
     this.concurrency = concurrency;
     catalog = days.createCatalog();
+  }
+
+  /** Repeats the upload while the cluster starts. Cubes and tables follow these zones. */
+  void uploadTimeZones() throws IOException, InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        client.uploadTimeZones(catalog);
+        return;
+      } catch (IOException e) {
+        if (attempt == MAX_UPLOAD_ATTEMPTS) {
+          throw e;
+        }
+        Thread.sleep(Duration.ofSeconds(1));
+      }
+    }
   }
 
   void loadEvents() throws IOException, InterruptedException {
