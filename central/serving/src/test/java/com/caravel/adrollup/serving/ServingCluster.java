@@ -26,6 +26,7 @@ import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.simulation.MemoryStorage;
 import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.store.DaySealer;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.ShardStore;
@@ -41,6 +42,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +94,8 @@ final class ServingCluster {
   private Topology topology;
 
   /** An answer under this watermark has all folded events. */
+  private final AdvertiserZones zones;
+
   private long latestWatermarkMs = Long.MIN_VALUE;
 
   ServingCluster(long seed, int shardCount, Settings settings) {
@@ -106,6 +110,8 @@ final class ServingCluster {
   ServingCluster(long seed, Topology topology, int maxRoundRowCount) {
     this.maxRoundRowCount = maxRoundRowCount;
     this.topology = topology;
+    // Only an advertiser with a zone gets daily rollups.
+    zones = seed % 2 == 0 ? (_, _) -> Duration.ofHours(-5).toMillis() : AdvertiserZones.UTC;
     simulation = new Simulation(seed, topology);
     topology.getCentralNodes().forEach(node -> startNode(node.name()));
   }
@@ -127,6 +133,7 @@ final class ServingCluster {
     QueryService queries =
         new QueryService(environment, () -> snapshotWrapper.apply(store.pinSnapshot()), engine);
     ServingService serving = new ServingService(queries, () -> store.getStatus().sumFileBytes());
+    serving.setAdvertiserZones(zones);
     serving.start();
     nodesByName.put(nodeName, new Node(environment, store, queries, serving));
   }
