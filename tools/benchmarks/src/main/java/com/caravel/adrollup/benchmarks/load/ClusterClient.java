@@ -156,11 +156,11 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
     }
   }
 
-  /** Gives each advertiser of {@code catalog} the time zone of its dashboards. */
-  public void uploadTimeZones(Catalog catalog) throws IOException, InterruptedException {
+  /** Gives the advertisers of the ranks [startRank, endRank) the time zones of their dashboards. */
+  public void uploadTimeZones(Catalog catalog, int startRank, int endRank) throws IOException, InterruptedException {
     ObjectNode body = Json.MAPPER.createObjectNode();
     ArrayNode advertisers = body.putArray("advertisers");
-    for (int rank = 0; rank < Catalog.ADVERTISER_COUNT; rank++) {
+    for (int rank = startRank; rank < endRank; rank++) {
       advertisers
           .addObject()
           .put("id", Long.toString(catalog.getAdvertiserId(rank)))

@@ -29,7 +29,8 @@ import java.util.stream.LongStream;
 final class SliceRun {
   private static final Duration TIMEOUT = Duration.ofHours(6);
   private static final Duration IDLE_DURATION = Duration.ofSeconds(10);
-  private static final int MAX_UPLOAD_ATTEMPTS = 120;
+  private static final int MAX_UPLOAD_ATTEMPTS = 30;
+  private static final int UPLOAD_ADVERTISER_COUNT = 100;
   private static final int BATCH_EVENT_COUNT = 8_192;
 
   /** Today, and the days within {@code max_lateness}. */
@@ -60,11 +61,22 @@ final class SliceRun {
     catalog = days.createCatalog();
   }
 
-  /** Repeats the upload while the cluster starts. Cubes and tables follow these zones. */
+  /** Cubes and tables follow these zones. Release 0.3.0 stores one advertiser at a time. */
   void uploadTimeZones() throws IOException, InterruptedException {
+    if (days.rank != null) {
+      uploadTimeZones(days.rank, days.rank + 1);
+      return;
+    }
+    for (int rank = 0; rank < Catalog.ADVERTISER_COUNT; rank += UPLOAD_ADVERTISER_COUNT) {
+      uploadTimeZones(rank, Math.min(Catalog.ADVERTISER_COUNT, rank + UPLOAD_ADVERTISER_COUNT));
+    }
+  }
+
+  /** Repeats the upload while the cluster starts. */
+  private void uploadTimeZones(int startRank, int endRank) throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
       try {
-        client.uploadTimeZones(catalog);
+        client.uploadTimeZones(catalog, startRank, endRank);
         return;
       } catch (IOException e) {
         if (attempt == MAX_UPLOAD_ATTEMPTS) {
