@@ -157,7 +157,8 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
   }
 
   /** Gives the advertisers of the ranks [startRank, endRank) the time zones of their dashboards. */
-  public void uploadTimeZones(Catalog catalog, int startRank, int endRank) throws IOException, InterruptedException {
+  public void uploadTimeZones(Catalog catalog, int startRank, int endRank)
+      throws IOException, InterruptedException {
     ObjectNode body = Json.MAPPER.createObjectNode();
     ArrayNode advertisers = body.putArray("advertisers");
     for (int rank = startRank; rank < endRank; rank++) {

@@ -18,16 +18,17 @@ import com.caravel.adrollup.workload.QueryGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /**
@@ -42,6 +43,8 @@ import java.util.function.Function;
  * With {@code wideSchema=true} the events have declared fields, which further shapes read.
  */
 public final class EngineBenchmark {
+  /** An idle worker ends, and its time must not leave the sum. */
+  private static final Map<Long, Long> CPU_NANOS_BY_THREAD = new ConcurrentHashMap<>();
 
   private static final int SHAPE_ROUND_COUNT = 7;
   private static final int SLOW_QUERY_COUNT = 25;
@@ -259,10 +262,13 @@ public final class EngineBenchmark {
    */
   public static long readQueryCpuNanos() {
     var threads = ManagementFactory.getThreadMXBean();
-    return Arrays.stream(threads.getThreadInfo(threads.getAllThreadIds()))
-        .filter(thread -> thread != null && thread.getThreadName().startsWith("query-"))
-        .mapToLong(thread -> threads.getThreadCpuTime(thread.getThreadId()))
-        .sum();
+    for (ThreadInfo thread : threads.getThreadInfo(threads.getAllThreadIds())) {
+      if (thread != null && thread.getThreadName().startsWith("query-")) {
+        long id = thread.getThreadId();
+        CPU_NANOS_BY_THREAD.merge(id, threads.getThreadCpuTime(id), Math::max);
+      }
+    }
+    return CPU_NANOS_BY_THREAD.values().stream().mapToLong(nanos -> nanos).sum();
   }
 
   private static double findQuantile(

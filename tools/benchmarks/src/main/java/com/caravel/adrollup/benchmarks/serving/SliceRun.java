@@ -73,7 +73,8 @@ final class SliceRun {
   }
 
   /** Repeats the upload while the cluster starts. */
-  private void uploadTimeZones(int startRank, int endRank) throws IOException, InterruptedException {
+  private void uploadTimeZones(int startRank, int endRank)
+      throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
       try {
         client.uploadTimeZones(catalog, startRank, endRank);
