@@ -61,4 +61,7 @@ Fresh events took at most 2.5 s.
 - Each turn costs one message for each replica, so the messages per event grow with the shards: about 90 a second for each replica at 6M events/s on 64 shards, by the last column, against 72 with three stripes.
   Longer turns would add their own duration to the time until an event is visible.
 - The simulator has no TCP. A new worker's first fetches on a long link are slow, and may be repeated elsewhere until its connections are warm.
+- In one pause of a zone, 40 ms from the others, the 250 ms site's watermark stood for 15 s; other losses of a zone took under 4 s. Its successor already mirrored the largest group,
+  and fetched the gap of 3 s at about 2 MB/s. That matches the backlog's tenth of the fresh bytes, which applies while fresh batches are late, but it is not reproduced.
+  Successors now avoid other groups' mirrors. A gap of the last seconds should probably be exempt from that limit too.
 - A mirror answers all replicas, at most 1,000 times a second, and plans each chunk. Several hundred shards need a second level.

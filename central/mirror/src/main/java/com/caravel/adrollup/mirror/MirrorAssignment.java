@@ -49,17 +49,20 @@ public final class MirrorAssignment {
   private MirrorAssignment() {}
 
   /**
-   * Returns the mirrors that replicaName tries for groupName, best first. The list includes
-   * replicaName, so a replica never depends on the survival of particular other nodes.
+   * Returns the mirrors that replicaName tries for groupName, best first. Other groups' mirrors
+   * come late. The list includes replicaName, so a replica never depends on the survival of
+   * particular other nodes.
    */
   public static List<String> rankCandidates(
       Topology topology, String groupName, String replicaName) {
     List<Candidate> candidates = listCandidates(topology);
-    Candidate assigned = assignMirrors(topology, candidates).get(groupName);
+    Map<String, Candidate> mirrorsByGroup = assignMirrors(topology, candidates);
+    Candidate assigned = mirrorsByGroup.get(groupName);
     List<String> nodeNames =
         selectNodes(
             candidates,
             Comparator.comparing((Candidate candidate) -> !candidate.equals(assigned))
+                .thenComparing(mirrorsByGroup::containsValue)
                 .thenComparing(createOrder(groupName)),
             CANDIDATE_COUNT);
     return Stream.concat(nodeNames.stream(), Stream.of(replicaName)).distinct().toList();

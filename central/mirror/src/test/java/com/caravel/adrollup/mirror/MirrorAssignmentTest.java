@@ -54,6 +54,19 @@ class MirrorAssignmentTest {
         .doesNotContainAnyElementsOf(mirrors);
   }
 
+  @Test
+  void prefersSuccessorsThatMirrorNoOtherGroup() {
+    List<String> groups = List.of("a", "b", "c", "d", "e", "f");
+    Topology topology = Simulation.createTopology(groups, 3, Settings.DEFAULTS);
+    List<List<String>> rankings =
+        groups.stream()
+            .map(group -> MirrorAssignment.rankCandidates(topology, group, "central-1"))
+            .toList();
+
+    assertThat(rankings.stream().flatMap(ranking -> ranking.subList(1, 4).stream()))
+        .doesNotContainAnyElementsOf(rankings.stream().map(List::getFirst).toList());
+  }
+
   private static List<String> listZones(Topology topology, List<String> nodeNames) {
     return nodeNames.stream().map(name -> topology.getNode(name).zone()).toList();
   }
