@@ -36,6 +36,20 @@ One store and one parser thread, 2M events, second round, in CPU ns per event:
 
 A third of wide parsing interns values in the batch's 32 dictionaries, and a fifth tokenizes.
 
+### Ingest
+
+CPU µs per event of `benchmark steady`, in periods of 12 s. The manual's figures are those of the last two.
+
+| Period | 3 | 4 | 5 | 6 | All four |
+|---|---|---|---|---|---|
+| Built-in, NDJSON | 27 | 20 | 21 | 18 | 21 |
+| Wide, NDJSON | 51 | 38 | 41 | 108 | 62 |
+| Built-in, columnar | 37 | 23 | 19 | 20 | 24 |
+| Wide, columnar | 54 | 39 | 31 | 106 | 59 |
+
+Three periods cost about twice as much with the wide data set. In the last, the replicas' fold and background threads take most of the time, probably to convert a full dictionary.
+An earlier run with other periods gave 26 and 74. Only a run with many such conversions would give the true mean.
+
 ### Dashboards on tables
 
 The command is in the manual. It times one node's scans, in mean CPU ms; each row adds to the one above.
