@@ -37,3 +37,6 @@ Reports paused for at most 0.4 s, of which 0.25 s is the client's interval.
 
 - A sum covers all sites. While one is cut off, the others' batches since the last audit are looked up, which can be an hour's. So are those around a purge. Sums by site group would end the first case.
 - A statement of a new period waits for the sums of everything since the last run, although few batches have events of that period.
+- At the peak on 48 central machines, [statements paused for 64 s](../docs/zones.md#measured) in one of six outages. The logs show the first run in six minutes, and no sum that it could use: with `log_retention=10s`, the sites had deleted
+  most of each interval, so it looked up the rest. The run was probably needed because the zone that had returned on empty disks was still unverified. Verifying it in the background would
+  add its unaudited batches to those that statements wait for, so the gate would also have to omit such a replica.

@@ -15,6 +15,7 @@ import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
@@ -92,7 +93,7 @@ final class ReplicationFixture {
   void startNode(String nodeName) {
     NodeEnvironment environment = simulation.getMachine(nodeName).start();
     environments.put(nodeName, environment);
-    if (!centralNodes.contains(nodeName)) {
+    if (environment.topology().getCurrentOrRetiredNode(nodeName).role() == NodeRole.SITE) {
       logs.put(nodeName, new SiteLog(environment));
       simulation.await(getLog(nodeName).start());
     } else {

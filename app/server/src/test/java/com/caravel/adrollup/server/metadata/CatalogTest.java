@@ -289,14 +289,16 @@ class CatalogTest {
       String upload =
           "{\"advertisers\": [{\"id\":1,\"name\":\"%1$s\"},{\"id\":2,\"name\":\"%1$s%2$s\"}]}";
       String suffix = "x".repeat(150);
-      TestCluster.waitUntil(() -> uploadCatalog(cluster, upload.formatted("old", suffix)).statusCode() == 200);
+      TestCluster.waitUntil(
+          () -> uploadCatalog(cluster, upload.formatted("old", suffix)).statusCode() == 200);
       AdvertiserCatalog.Listing listing =
           cluster
               .getContext("central-1")
               .getComponent(AdvertiserCatalog.class)
               .openListing(_ -> true);
 
-      TestCluster.waitUntil(() -> uploadCatalog(cluster, upload.formatted("new", suffix)).statusCode() == 200);
+      TestCluster.waitUntil(
+          () -> uploadCatalog(cluster, upload.formatted("new", suffix)).statusCode() == 200);
 
       assertThat(listing.readNamedEntry(0).name()).isEqualTo("old");
       assertThat(listing.readNamedEntry(1).name()).isEqualTo("old" + suffix);
