@@ -234,3 +234,19 @@ Central machines had 2 cores, and links no delay. Each shard received 94,000 eve
 
 64 shards failed with three quarters of their cores idle. A group had at most three mirrors. Each saturated its two cores at 25 MB/s, was judged slow, and lost the role to the next node, which fetched the same
 batches again. The largest sites' disks were full after 220 s. The answers of that deployment were not checked; those of 16 shards were right.
+
+## One machine at the peak
+
+`compare --events 4000000 --event-rate 1500000 --seconds 8 --warmup-seconds 4 --systems adrollup --phases load,light,peak`, on 32 cores and 128 GB that ran nothing else. Release 0.3.0 and
+commit b5c58ed4 ran alternately, three times each.
+
+| | 0.3.0 | b5c58ed4 |
+|---|---|---|
+| Largest lag, s | 27, 21, 22 | 0.6, 3.1, 1.8 |
+| `partial` at 100 queries/s, % | 100, 72, 61 | 0, 0, 0 |
+| p99 at 10 queries/s, ms | 385, 332, 428 | 1,017, 1,338, 254 |
+| p99 at 100 queries/s, ms | 171, 1,079, and 41% missed | 994, 1,472, 446 |
+| CPU s of a run | 1,693, 1,348, 1,370 | 1,233, 1,310, 1,209 |
+
+One shard now keeps up with 1.5M events/s. Its p99 is higher, over 35 to 55% more rows, since 0.3.0 had not folded the rest. Two runs had stalls of about a second that also hit small advertisers' reports; their cause is not
+established. On a machine with 64 GB, whose disk was saturated and whose host took up to 7 cores, two runs of earlier commits lagged by 35 and 38 s.
