@@ -36,8 +36,8 @@ The host was busy during all measurements, which are single runs. Counts of rows
 | Translation, directory for ad hoc queries, joined ranges | 3.9M; 32M | 176; 1,213 | 43; 527 |
 | Kept groups, and the directory for dashboards | 3.9M; 25M | 168; 1,197 | 31; 224 |
 
-The shards' groups were few enough to travel with the first call, unlike at full size. Forced to stay on the shards, they added a tenth to the rows of 70 costly reports. The gains of the order by ad, of
-skipping the ascending guess, and of keeping the groups that a count finds were not measured by themselves. `GroupExchangeTest` shows that of joined ranges.
+The shards' groups were few enough to travel with the first call, unlike at full size. Forced to stay on the shards, they added a tenth to the rows of 70 costly reports. The gains of
+skipping the ascending guess, and of keeping the groups that a count finds, were not measured by themselves. `GroupExchangeTest` shows that of joined ranges.
 
 **Daily rollups,** one node, 8 days of 1.5M events of every 20th campaign and publisher:
 
@@ -49,6 +49,16 @@ skipping the ascending guess, and of keeping the groups that a count finds were 
 
 Because of the last row, an advertiser whose days are those of UTC gets none. Ad hoc queries read 6% fewer rows. With all advertisers, builds took 2.6 µs per event instead of 2.4. The smaller ones'
 dashboards read a fifth fewer rows, but took 2.1 ms instead of 1.3. Tests shared the cores during that run, and the first third of its queries showed no difference, so the cause is open.
+
+**The order by ad gains less than expected.** With those daily rollups, filtered dashboards read 72,000 rows instead of 90,000, in the same CPU time. At a partition's density and without a zone it changed nothing,
+probably because those dashboards read rollups with more axes.
+
+**Harder data,** one node, 8 days of 500,000 events of the largest advertiser, with its zone. These are the same 600 dashboards and 250 ad hoc queries on both kinds of data, without those left to the shards.
+
+| Data | Dashboards: plain; hard CPU ms | Ad hoc | Left to the shards: dashboards; ad hoc |
+|---|---|---|---|
+| Placements that never repeat | 2.8; 2.7 | 19; 21 | 2%; 32% |
+| Independent dimensions | 3.2; 12.5 | 22; 64 | None |
 
 ## Spans and larger budgets
 
@@ -86,5 +96,5 @@ That gives 32 s for the whole advertiser, and 600 cores at 18.75 queries/s. With
 | A seventh of the CPU time | A small slice is dominated by messages. In scans, a key or entry takes 10 ns, against 1.8 to 4.5 for a bare loop on decoded arrays. The profile is flat: decoding and checking blocks take about a quarter, and no method over 11%. Millions of groups take up to 40 ns, since a unit is at least one tile of every day, and exceeds the core's cache. |
 | Ad hoc p99 under 1 s at production's density | Ratios and ascending sums still read the whole base once. The largest publisher has 13.5% of the events, and its partition runs on one node. |
 | 1.5 GB/s of disk reads | Not measured |
-| At most 1.5 times the cost on independent dimensions | Last measured at [2.3 to 2.8](serving-builds.md#harder-data). Keys hardly repeat there, so few rollups are smaller than the base. |
+| At most 1.5 times the cost on independent dimensions | It is 3.9 for dashboards and 2.9 for ad hoc queries. Keys hardly repeat there, so few rollups are smaller than the base. |
 | No refusals with page URLs | Tables omit them, because a report merges the dictionaries of all its days. They would need groups keyed by the values' hashes, and partitions by placement. |
