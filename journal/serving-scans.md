@@ -14,7 +14,6 @@ The host was busy during all measurements, which are single runs. Counts of rows
 | A placement might occur in several partitions, so 64 slots were 64 sources. Each returned 2N + 20 rows, the bound on unseen groups was the sum of 64 last rows, and a guess failed twice before the exchange. That began with a scan, to prove the hierarchy. | The holders hash their dictionaries' values, and the coordinator builds a directory of them. It exists only if no two slots share a value, and it routes lookups and the shards' groups. | Adding the publisher as a key: the shards must then prove their pairs too. Caching the directory: open days change it constantly. |
 | Every pass of an exchange scanned all slots, although only the busiest needed so many passes. | Producers keep up to eight ranges, and each slot joins as many as its own chunks allow. | Larger passes for all, which had caused refusals for memory |
 | Each round of a search scanned again: a wider guess, a lookup, the count of all groups, and each range of hashes. The former windows were too small for the ranges of a node with a 10 GB heap. | A holder keeps all groups for the report's later rounds, if they are under 1/64 of the rows, or 1/4 once it has been asked again. | Keys without the report's id, which would be a result cache |
-| The lowest parts rarely prove an ascending order by a dense sum. | Such a report goes straight to the exchange. | |
 | Leaves spanned all ads of their tile, and a partition's small rollups have about three ranges of ads. | Rollups with up to three axes sort a tile by ad. | The same for the base, whose leaves by country serve ad hoc filters |
 | Translating codes took 16% of a scan. | Plain arrays or the identity, and loops over whole leaves | |
 | Entries by quarter hour filled the budget, so dashboards fell back to far larger rollups. | Daily rollups for advertisers with a zone | |
@@ -36,8 +35,8 @@ The host was busy during all measurements, which are single runs. Counts of rows
 | Translation, directory for ad hoc queries, joined ranges | 3.9M; 32M | 176; 1,213 | 43; 527 |
 | Kept groups, and the directory for dashboards | 3.9M; 25M | 168; 1,197 | 31; 224 |
 
-The shards' groups were few enough to travel with the first call, unlike at full size. Forced to stay on the shards, they added a tenth to the rows of 70 costly reports. The gains of
-skipping the ascending guess, and of keeping the groups that a count finds, were not measured by themselves. `GroupExchangeTest` shows that of joined ranges.
+The shards' groups were few enough to travel with the first call, unlike at full size. Forced to stay on the shards, they added a tenth to the rows of 70 costly reports. The gain of
+keeping the groups that a count finds was not measured by itself. `GroupExchangeTest` shows that of joined ranges.
 
 **Daily rollups,** one node, 8 days of 1.5M events of every 20th campaign and publisher:
 
@@ -85,6 +84,8 @@ That gives 32 s for the whole advertiser, and 600 cores at 18.75 queries/s. With
 
 - Simple reports with a small limit first went without the directory. One of them then sent thousands of chunks to all nodes, and fell back to the shards. A later report of that run never returned, while the nodes
   logged pauses of up to 33 s. That did not recur with the directory, and its cause was not found.
+- Ascending orders by impressions or cost went straight to the exchange for a while, since their guess had failed in a trace. On 66 machines two such reports with many keys were then refused for memory.
+  With many keys, groups of only clicks or conversions tie at 0 and can prove the guess, so the change was withdrawn. Whether it caused those refusals is not established.
 - One JVM cannot host 51 nodes under load: 123 threads waited to unmap files, which visits all 1,200 threads each time.
 - The parallel collector with the launcher's pause goal of 20 ms spent 80% of its time collecting. That wasted the one run of a large slice on an idle machine.
 - The slice had no zones in its catalog, so the cubes of both builds followed UTC.

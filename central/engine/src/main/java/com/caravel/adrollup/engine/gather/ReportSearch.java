@@ -98,8 +98,7 @@ record ReportSearch(ShardRounds rounds, int maxRowCount) {
         if (query.getTotalOrder().getFirst().field() instanceof GroupKey) {
           shortcuts.add(new KeyRangeTopN(subquery, rounds)::findReport);
         } else if (OmittedGroupBounds.supportsOrder(query, rounds)
-            && !rejectsLargestGroups(query)
-            && !(startsWithFewZeros(query) && rounds.mayFinishAtSources())) {
+            && !rejectsLargestGroups(query)) {
           shortcuts.add(new ThresholdTopN(subquery, rounds)::findReport);
         }
       }
@@ -196,15 +195,6 @@ record ReportSearch(ShardRounds rounds, int maxRowCount) {
                             && condition.value().signum() != 0)
                         || (PartConditions.hasMaximum(condition)
                             && condition.metric() == query.orderBy().getFirst().field()));
-  }
-
-  /**
-   * Returns whether the order ascends by a metric that is rarely 0. The lowest parts then seldom
-   * prove a report, and the scan for them costs as much as ranking all groups in place.
-   */
-  private static boolean startsWithFewZeros(ReportQuery query) {
-    SortKey first = query.getTotalOrder().getFirst();
-    return !first.descending() && !SemiJoin.isSparse(((Metric) first.field()).getNumerator());
   }
 
   /** Only a merge of all groups that satisfy {@code having} counts them. */
