@@ -108,10 +108,10 @@ class GroupExchangeTest {
     long sealedRowCount =
         ServingCluster.countServingRows(
             cluster.checkRequest(
-                COORDINATOR, createRequest(LARGE, keys, "cpm_micros asc", SEALED_END_MS)));
+                COORDINATOR, createRequest(LARGE, keys, "cpm_micros desc", SEALED_END_MS)));
 
     JsonNode answer =
-        cluster.checkRequest(COORDINATOR, createRequest(LARGE, keys, "cpm_micros asc", END_MS));
+        cluster.checkRequest(COORDINATOR, createRequest(LARGE, keys, "cpm_micros desc", END_MS));
 
     assertThat(countSentChunks(cluster)).isPositive();
     assertThat(ServingCluster.countServingRows(answer)).isLessThan(2 * sealedRowCount);
