@@ -1,5 +1,7 @@
 package com.caravel.adrollup.testing.history.check;
 
+import java.util.Map;
+import java.util.HashMap;
 import com.caravel.adrollup.testing.history.check.Findings.Violation;
 import com.caravel.adrollup.testing.history.record.Grouping;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
@@ -36,6 +38,7 @@ public final class HistoryChecker {
   private final OperationChecker operations = new OperationChecker(findings);
   private final OutageChecker zoneOutages = new OutageChecker(findings);
   private final WatermarkIndex watermarks = new WatermarkIndex();
+  private final Map<Integer, RowChecker.CachedBounds> boundsByBlockId = new HashMap<>();
   private final Set<Long> columnarWriteIds = new HashSet<>();
   private HistoryEntry.@Nullable Header header;
   private List<String> finalReplicas = List.of();
@@ -159,7 +162,7 @@ public final class HistoryChecker {
     watermarks.addAnswer(answer);
     boolean isFinalRanking = read.isolated() && read.query().ranking() != null;
     if (read.query().grouping().equals(Grouping.CREATIVE) && !isFinalRanking) {
-      new RowChecker(answer, watermarks.findWatermarksAtRequest(read), findings).checkRows(writes);
+      new RowChecker(answer, watermarks.findWatermarksAtRequest(read), findings).checkRows(writes, boundsByBlockId);
     } else if (!read.isolated()) {
       finalState.checkConstantAnswer(answer);
     }

@@ -7,7 +7,6 @@ import com.caravel.adrollup.testing.history.record.HistoryEntry.Outage;
 import com.caravel.adrollup.testing.history.record.OperationKind;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -114,11 +113,12 @@ final class OutageChecker {
 
   /** No promise limits these pauses, which include the times in which a zone rejoins. */
   private void countLongestPause(OperationKind kind) {
-    List<Long> timesMs = listConfirmationTimes(kind);
-    if (!outages.isEmpty() && !timesMs.isEmpty()) {
+    if (!outages.isEmpty()) {
+      long fromMs = outages.stream().mapToLong(Outage::fromMs).min().orElseThrow();
+      long toMs = outages.stream().mapToLong(Outage::toMs).max().orElseThrow();
       findings.addCount(
-          "longest pause at any time of %s, ms".formatted(kind),
-          findLongestPause(Collections.min(timesMs), Collections.max(timesMs), timesMs));
+          "longest pause from the first outage to the last of %s, ms".formatted(kind),
+          findLongestPause(fromMs, toMs, listConfirmationTimes(kind)));
     }
   }
 

@@ -41,6 +41,20 @@ final class RowChecker {
     }
   }
 
+  /**
+   * A block's last limits that depended only on how many of its attempts had been sent. They hold
+   * for most answers, each of which can select every block.
+   */
+  static final class CachedBounds {
+    private final List<SliceHistory.Attempt> attempts;
+    private int sentCount;
+    private Bounds bounds = new Bounds();
+
+    CachedBounds(List<SliceHistory> slices) {
+      attempts = slices.stream().flatMap(SliceHistory::listAttempts).distinct().toList();
+    }
+  }
+
   private final Answer answer;
   private final Map<String, Long> watermarksAtRequest;
   private final Findings findings;
@@ -51,7 +65,7 @@ final class RowChecker {
     this.findings = findings;
   }
 
-  void checkRows(WriteIndex writes) {
+  void checkRows(WriteIndex writes, Map<Integer, CachedBounds> cacheByBlockId) {
     Query query = answer.read().query();
     Map<String, Sums> remainingRows = new HashMap<>(answer.rows());
     Map<String, Sums> omittedRows = new HashMap<>();
@@ -63,7 +77,7 @@ final class RowChecker {
         reportRow(Violation.EXCESS_EVENTS, key, "the row has no events");
       }
       Bounds bounds =
-          computeBounds(slices, attempt -> answer.coversAttempt(attempt) || isInPosition(attempt));
+ findBounds(slices, cacheByBlockId.computeIfAbsent(block.id(), _ -> new CachedBounds(slices)));
       if (row != null || query.ranking() == null) {
         checkRow(key, Objects.requireNonNullElse(row, Sums.ZERO), bounds);
         countRequiredRow(slices, bounds);
@@ -79,6 +93,30 @@ final class RowChecker {
     }
     remainingRows.forEach(
         (key, row) -> reportRow(Violation.EXCESS_EVENTS, key, "no such event was sent: " + row));
+  }
+
+  private Bounds findBounds(List<SliceHistory> slices, CachedBounds cache) {
+    Predicate<SliceHistory.Attempt> isRequired =
+        attempt -> answer.coversAttempt(attempt) || isInPosition(attempt);
+    Query query = answer.read().query();
+    boolean isCacheable =
+        query.selectsTime(slices.getFirst().getTimeMs())
+            && query.selectsTime(slices.getLast().getTimeMs());
+    int sentCount = 0;
+    for (SliceHistory.Attempt attempt : cache.attempts) {
+      boolean isSent = attempt.sentTimeMs <= answer.read().response().timeMs();
+      boolean isAcknowledged = attempt.acknowledgedTimeMs != Long.MAX_VALUE;
+      sentCount += isSent ? 1 : 0;
+      isCacheable &= isRequired.test(attempt) == (isSent && isAcknowledged);
+    }
+    if (!isCacheable) {
+      return computeBounds(slices, isRequired);
+    }
+    if (cache.sentCount != sentCount) {
+      cache.sentCount = sentCount;
+      cache.bounds = computeBounds(slices, isRequired);
+    }
+    return cache.bounds;
   }
 
   private boolean isInPosition(SliceHistory.Attempt attempt) {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.testing.history.check;
 
+import java.util.stream.Stream;
 import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.Variant;
 import java.util.ArrayList;
@@ -90,6 +91,10 @@ final class SliceHistory {
             winner == Variant.VOID
                 ? new Outcomes(Set.of(), true)
                 : new Outcomes(Set.of(winner), false));
+  }
+
+  Stream<Attempt> listAttempts() {
+    return copies.stream().map(Copy::attempt);
   }
 
   long getTimeMs() {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.testing.history.check;
 
+import org.jspecify.annotations.Nullable;
 import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
@@ -21,6 +22,9 @@ import java.util.stream.Stream;
 
 /** The writes of a history, by block and slice. */
 public final class WriteIndex {
+  private record Selection(long fromMs, long toMs, @Nullable Long advertiser, List<Integer> campaigns) {}
+
+  private final Map<Selection, List<SliceHistory>> slicesBySelection = new HashMap<>();
   private final NavigableMap<Integer, List<SliceHistory>> slicesByBlock = new TreeMap<>();
   private final NavigableMap<Long, SliceHistory.Attempt> attempts = new TreeMap<>();
 
@@ -108,8 +112,14 @@ public final class WriteIndex {
     return candidates.filter(slices -> query.selectsBlock(slices.getFirst().block)).toList();
   }
 
-  /** Returns the slices that query selects. */
+  /** Returns the slices that query selects. Reports of constant days repeat their selections. */
   List<SliceHistory> selectSlices(Query query) {
+    return slicesBySelection.computeIfAbsent(
+        new Selection(query.fromMs(), query.toMs(), query.advertiser(), query.campaigns()),
+        _ -> findSlices(query));
+  }
+
+  private List<SliceHistory> findSlices(Query query) {
     return selectBlocks(query).stream()
         .flatMap(List::stream)
         .filter(slice -> query.selectsTime(slice.getTimeMs()))

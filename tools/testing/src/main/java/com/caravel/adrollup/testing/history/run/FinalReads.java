@@ -81,7 +81,6 @@ final class FinalReads {
           TargetCluster.getNames(running) + " are read in isolation",
           () -> readReplicas(running, revisedIdentities, minWatermarkMs));
     }
-    history.appendEntry(new HistoryEntry.End(TargetCluster.getNames(nodes)));
   }
 
   private boolean hasWatermark(ClusterFile.Node node, long minWatermarkMs)

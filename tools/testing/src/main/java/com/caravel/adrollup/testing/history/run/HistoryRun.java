@@ -168,19 +168,25 @@ public final class HistoryRun {
       cluster.waitUntilReady(cluster.readClusterFile().nodes(), client);
 
       if (options.hasClosedDays()) {
-        // The statements of the load may not have reached a day that the adjustments change.
-        billing.billEarlierDays();
+        if (!hasZoneClients) {
+          // The statements of the load may not have reached a day that the adjustments change.
+          billing.billEarlierDays();
+        }
         writes.adjustClosedDays();
-        billing.finishChain();
-      }
-      if (hasZoneClients) {
-        zoneClients.readFinalLists();
       }
       history.appendEntry(warehouse.finishCopy());
       counters.sampleCounters();
       history.appendEntry(counters.getCounters());
       new FinalReads(cluster, client, history, options.declaredFields, seeds.nextLong())
           .readAllReplicas(WriteIndex.readHistory(historyPath).listRevisedIdentities());
+      // These come last, so that a history has the recounts even if no statement succeeds.
+      if (options.hasClosedDays()) {
+        billing.finishChain();
+      }
+      if (hasZoneClients) {
+        zoneClients.readFinalLists();
+      }
+      history.appendEntry(new HistoryEntry.End(TargetCluster.getNames(cluster.listCentralNodes())));
     }
   }
 
