@@ -1,7 +1,5 @@
 package com.caravel.adrollup.testing.history.check;
 
-import java.util.Map;
-import java.util.HashMap;
 import com.caravel.adrollup.testing.history.check.Findings.Violation;
 import com.caravel.adrollup.testing.history.record.Grouping;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
@@ -12,8 +10,10 @@ import com.caravel.adrollup.testing.history.record.Response;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -162,7 +162,8 @@ public final class HistoryChecker {
     watermarks.addAnswer(answer);
     boolean isFinalRanking = read.isolated() && read.query().ranking() != null;
     if (read.query().grouping().equals(Grouping.CREATIVE) && !isFinalRanking) {
-      new RowChecker(answer, watermarks.findWatermarksAtRequest(read), findings).checkRows(writes, boundsByBlockId);
+      new RowChecker(answer, watermarks.findWatermarksAtRequest(read), findings)
+          .checkRows(writes, boundsByBlockId);
     } else if (!read.isolated()) {
       finalState.checkConstantAnswer(answer);
     }

@@ -77,7 +77,8 @@ final class RowChecker {
         reportRow(Violation.EXCESS_EVENTS, key, "the row has no events");
       }
       Bounds bounds =
- findBounds(slices, cacheByBlockId.computeIfAbsent(block.id(), _ -> new CachedBounds(slices)));
+          findBounds(
+              slices, cacheByBlockId.computeIfAbsent(block.id(), _ -> new CachedBounds(slices)));
       if (row != null || query.ranking() == null) {
         checkRow(key, Objects.requireNonNullElse(row, Sums.ZERO), bounds);
         countRequiredRow(slices, bounds);

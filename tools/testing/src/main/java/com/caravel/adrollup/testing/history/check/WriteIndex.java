@@ -1,6 +1,5 @@
 package com.caravel.adrollup.testing.history.check;
 
-import org.jspecify.annotations.Nullable;
 import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
@@ -19,10 +18,12 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The writes of a history, by block and slice. */
 public final class WriteIndex {
-  private record Selection(long fromMs, long toMs, @Nullable Long advertiser, List<Integer> campaigns) {}
+  private record Selection(
+      long fromMs, long toMs, @Nullable Long advertiser, List<Integer> campaigns) {}
 
   private final Map<Selection, List<SliceHistory>> slicesBySelection = new HashMap<>();
   private final NavigableMap<Integer, List<SliceHistory>> slicesByBlock = new TreeMap<>();

@@ -1,0 +1,30 @@
+# The history check of a lost zone
+
+**Problem.** Zones had only scripted tests on one machine. Nothing recorded what clients get at the peak rate while a zone fails on separate machines.
+
+## Decisions
+
+- **Clients that know nothing of the faults.** Each zone has its own, and they compete for the same next statement. One record then shows the pauses outside a lost zone, the
+  attempts inside a cut-off one, and any second successor. The outages are added to the record afterwards, so late faults need no other schedule.
+- **A pause is bounded only inside an outage.** The first version bounded every pause that overlapped one, and so charged a zone's return to its loss. No promise covers that time, so it is only reported.
+- **Evidence for log positions.** A row counted only if the answer's own watermark had not reached the write. On a slow cluster it always had, so a long run failed for lack of evidence,
+  and the short test ran up to three times. Now a report without a position follows each with one, and its older watermark proves that the node had to wait.
+- **The recounts precede the last statement,** because the first run aborted at that statement and so had none.
+
+## The first run
+
+Commit 7a5c2f4e on 22 virtual machines with 128 cores: three sites, four shards in three zones 40 ms apart, TLS, and 375,000 new events/s for 480 s, which is the peak for each shard.
+Zones were cut off twice, paused, left without power and destroyed twice, for 35 to 70 s each. Links were tunnels that use the machines' cores.
+
+| Promise | Result |
+|---|---|
+| Exact answers under true watermarks | No violation in 15,823 answers; 5.3M rows were checked exactly |
+| Reports continue within 10 s | At most 1.8 s at any surviving node; catalog uploads and open voids 5 s |
+| A cut-off zone neither bills nor deletes | None of 60 requests that need a quorum succeeded there |
+| Statements continue within 30 s | **Failed.** Four outages of six had none, and the run had four in all. |
+| A zone rejoins under load | 5 to 9 s after a cut or pause; 19 to 36 s from empty disks, with 1.2 to 2 GB a node |
+
+Statements waited for a log audit that looked up each event, at about 500,000 a second, and that every fault started again. The run gave up after 300 s, and so recounted no replica and no chain.
+A local rehearsal at 3,000 events/s had shown pauses only at a zone's return, because its audits were short.
+
+Another rehearsal, of commit 06edbeae, lost the quorum for a whole outage: a restarted voter was ready while it was still suspended.
