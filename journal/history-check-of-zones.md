@@ -28,3 +28,11 @@ Statements waited for a log audit that looked up each event, at about 500,000 a 
 A local rehearsal at 3,000 events/s had shown pauses only at a zone's return, because its audits were short.
 
 Another rehearsal, of commit 06edbeae, lost the quorum for a whole outage: a restarted voter was ready while it was still suspended.
+
+## The second run
+
+Commit 772ecf86 keeps the audit's sums across failures, and needs two verified replicas of a shard. With the same machines and faults it created 28 statements and reached its end;
+[the manual](../docs/separate-machines.md#a-lost-zone) has the figures. It still failed: with a zone and a site cut off together, the next statement took 30.5 s. One reconciliation ran for about 20 s of those.
+A cut-off site makes the audit look events up, which is the likely cause; it was not profiled. The limit was not changed, and the run was not repeated.
+
+The client reached its final reads 207 s after the load, and so missed the first scheduled round of pauses. Which step was slow was not recorded.
