@@ -250,3 +250,28 @@ commit b5c58ed4 ran alternately, three times each.
 
 One shard now keeps up with 1.5M events/s. Its p99 is higher, over 35 to 55% more rows, since 0.3.0 had not folded the rest. Two runs had stalls of about a second that also hit small advertisers' reports; their cause is not
 established. On a machine with 64 GB, whose disk was saturated and whose host took up to 7 cores, two runs of earlier commits lagged by 35 and 38 s.
+
+## Zones at the peak
+
+Question: do reports and statements continue when a third of 48 machines is lost at 1.5M events/s? [docs/zones.md](../docs/zones.md) has the results of `tools/benchmarks/plans/zones.json` on commit 0a375cac, seed 245499684.
+The client was in the first zone, so two thirds of its reports paid a round trip between zones. No statement succeeded in the first 110 s after the load of 600M events, without any fault. With a zone paused at 40 ms, the 250 ms
+site's watermark stood for about 15 s, and 152 answers were `partial`.
+
+## 64 shards again
+
+Commit 772ecf86, seed 781646530, with [workers](mirror-workers.md) instead of three mirrors a group, on the same sizes of machines. [docs/scaling.md](../docs/scaling.md#64-shards) has the results. The backlog of the cold start
+drained within a minute, and 60 to 100 workers then carried 6M events/s. At the highest rate the replicas folded up to 14M events/s, on 156 to 215 of 384 cores, with up to 309 workers and 53 nodes judged slow. The last
+site machines ended at 58 s and half of them at 34 s, so the sites' cores also limit that figure. Reports took about 1.7 CPU s each, while the JIT compilers took 75 cores; every one called all 64 shards.
+
+## The short benchmark
+
+`bin/benchmark run` with 6M events of history, 300,000 events/s and 50 reports/s for 15 s, on two sites and one shard, alternately with 06edbeae.
+
+| Commit | Live events per CPU second | Loaded events per CPU second | Report p99, ms | Host |
+|---|---|---|---|---|
+| 06edbeae | 18,000, 20,000, 20,800 | 25,000, 30,800, 30,700 | 62, 60, 56 | Quiet |
+| 5ea4cda2 | 20,200, 20,500, 20,400 | 27,300, 28,100, 26,800 | 74, 72, 69 | Quiet |
+| 06edbeae | Timeout, 15,700, 16,000 | 24,300, 22,500 | 264, 273 | 340 to 670 s of waiting for CPUs in a run |
+| fe8b274e | 21,500, 22,100, 27,600 | 25,200, 26,100, 25,700 | 339, 747, 72 | 170 to 500 s |
+
+Between the two pairs, small days stopped being [sealed early](small-installations.md), which defers that work and does not remove it. The second pair's latencies follow the host, and show neither a gain nor a loss.

@@ -85,7 +85,7 @@ E times 9 s, until the slowest replica is done, and compaction runs within them.
 
 ## Last run
 
-[Scaling](../docs/scaling.md#throughput) has run F: all four sizes, without a profiler, with the lower thresholds and a faster dictionary.
+[Scaling](../docs/scaling.md#throughput-on-one-machine) has run F: all four sizes, without a profiler, with the lower thresholds and a faster dictionary.
 Eight shards rose from 3.12M to 3.31M events/s, but one shard from 0.56M to 0.96M, so the ratio fell from 70% to 43%. That is
 no better than the first runs' ratio. Large queries reached 76%.
 
