@@ -254,6 +254,7 @@ established. On a machine with 64 GB, whose disk was saturated and whose host to
 ## Zones at the peak
 
 Question: do reports and statements continue when a third of 48 machines is lost at 1.5M events/s? [docs/zones.md](../docs/zones.md) has the results of `tools/benchmarks/plans/zones.json` on commit 0a375cac, seed 245499684.
+The totals were exact, and none of 103 checked answers was wrong. The statements' amounts were not checked.
 The client was in the first zone, so two thirds of its reports paid a round trip between zones. No statement succeeded in the first 110 s after the load of 600M events, without any fault. With a zone paused at 40 ms, the 250 ms
 site's watermark stood for about 15 s, and 152 answers were `partial`.
 
@@ -275,3 +276,48 @@ site machines ended at 58 s and half of them at 34 s, so the sites' cores also l
 | fe8b274e | 21,500, 22,100, 27,600 | 25,200, 26,100, 25,700 | 339, 747, 72 | 170 to 500 s |
 
 Between the two pairs, small days stopped being [sealed early](small-installations.md), which defers that work and does not remove it. The second pair's latencies follow the host, and show neither a gain nor a loss.
+
+## Sixth run
+
+Question: what do cheaper calls to the shards, joined tables, filters by time and the mirrors' workers gain at full size? Commit fe8b274e, seed 291310953, with the default plan. The totals were exact, and none of 178 checked answers was wrong.
+The hosts took 2% of the central CPU time at the median, against 8% in the fourth run, so part of the gain is theirs, and the changes' own gains were not separated here.
+
+| | Fourth run | Sixth run |
+|---|---|---|
+| Peak: mix p50 / p99, ms; central cores | 59 / 416; 57 | 36 / 312; 45 |
+| 500 reports/s, two phases: p99 ms; missed | 1,728 and 1,184; 0.2% | 360 and 704; 1 of 60,000 |
+| Replay: mix p99, ms | 1,152 | 480 |
+| 425 dashboards/s after the replay: p99 ms; central cores | 1,216; 161 | 220; 76 |
+| 1,500 dashboards/s: p99 ms; missed | None; 16% | 544; 0 |
+| 5M events/s and 500 reports/s: p99 ms; missed; visible p99 | None; 2.3%; 4.7 s | 688; 0.02%; 2.5 s |
+| The load, until acknowledged and visible, s | 254 and 278 | 325 and 328 |
+
+The load took longer. Half of the site machines ended after 201 s, central nodes were never far behind, and the fourth run's twin took 317 s, so it probably follows the slowest site machines.
+A dashboard still takes 106 CPU ms of query threads at 1,500/s, about as much as on the fourth run's sealed tables, so 5,000/s would need over 500 cores and was not tried. All six misses were `query_memory_exhausted`.
+The benchmark uploads no time zones, so its tables have no daily rollups.
+
+Machines' states are averages up to the 90% time. Sending is part of computing. "inf" is a machine that had not finished by the end, or a report without an answer.
+
+| Phase | Took | Limit | Half / 90% / last | Central machines | Site machines | Why the last were last |
+|---|---|---|---|---|---|---|
+| load: 2,500,000,000 events, until acknowledged | 325 s | Modelled: 15 s by the largest site's CPU, about 80 s with drivers and tunnels | 201 / 314 / 325 s, over site machines | 35% computing, 60% idle, 0% disk wait, 4% stolen | 51% computing, 38% idle, 1% disk wait, 9% stolen | us-east-2 (55% computing, 26% idle, 2% disk wait, 16% stolen; busiest threads fold 1.2, http 0.34); us-east-1 (43% computing, 22% idle, 3% disk wait, 32% stolen; busiest threads fold 1.1, http 0.31); us-east-3 (56% computing, 34% idle, 2% disk wait, 8% stolen; busiest threads fold 1.3, http 0.36) |
+| load: 2,500,000,000 events, until visible | 328 s |  | 328 / 328 / 328 s, over central machines | 35% computing, 61% idle, 0% disk wait, 4% stolen | 50% computing, 40% idle, 1% disk wait, 9% stolen | central-27 (43% computing, 40% idle, 0% disk wait, 16% stolen; busiest threads background 0.83, fold 0.73); central-48 (39% computing, 40% idle, 0% disk wait, 21% stolen; busiest threads background 0.91, fold 0.63); central-17 (31% computing, 68% idle, 0% disk wait, 1% stolen; busiest threads background 0.66, fold 0.39) |
+| warm-up: 1,500,000 events/s, 125 reports/s | p50 / p99 45 / 1,056 ms; 0% missed |  | 45 / 168 / 2,496 ms | 20% computing, 77% idle, 0% disk wait, 3% stolen | 20% computing, 71% idle, 2% disk wait, 7% stolen | Of the slowest 30 at healthy nodes: dashboard 16, ad hoc 7, large dashboard 5; coordinators central-46 5, central-8 3, central-48 3 |
+| peak: 1,500,000 events/s, 125 reports/s | p50 / p99 36 / 312 ms; 0% missed | Modelled: about 5 ms | 36 / 92 / 4,736 ms | 15% computing, 82% idle, 0% disk wait, 3% stolen | 18% computing, 73% idle, 2% disk wait, 7% stolen | Of the slowest 30 at healthy nodes: billing 12, large ad hoc 10, ad hoc 8; coordinators central-27 5, central-21 3, central-36 2 |
+| overload: 1,500,000 events/s, 500 reports/s | p50 / p99 35 / 360 ms; 0% missed | Modelled: about 5 ms, on about 30 cores | 35 / 102 / 11,520 ms | 36% computing, 60% idle, 0% disk wait, 4% stolen | 18% computing, 72% idle, 2% disk wait, 8% stolen | Of the slowest 30 at healthy nodes: large ad hoc 17, ad hoc 9, dashboard 2; coordinators central-19 2, central-34 2, central-22 2 |
+| after overload: 1,500,000 events/s, 125 reports/s | p50 / p99 28 / 264 ms; 0% missed |  | 28 / 72 / 1,632 ms | 14% computing, 83% idle, 0% disk wait, 3% stolen | 18% computing, 75% idle, 2% disk wait, 5% stolen | Of the slowest 30 at healthy nodes: large ad hoc 13, billing 8, dashboard 4; coordinators central-46 4, central-33 4, central-31 2 |
+| slow machines: 1,500,000 events/s, 125 reports/s | p50 / p99 34 / 448 ms; 0% missed |  | 34 / 112 / 2,560 ms | 16% computing, 81% idle, 0% disk wait, 3% stolen | 18% computing, 76% idle, 2% disk wait, 5% stolen | Of the slowest 30 at healthy nodes: billing 18, large ad hoc 10, ad hoc 2; coordinators central-43 4, central-13 2, central-45 2 |
+| after slow machines: 1,500,000 events/s, 125 reports/s | p50 / p99 39 / 264 ms; 0% missed |  | 39 / 94 / 2,432 ms | 12% computing, 85% idle, 0% disk wait, 3% stolen | 18% computing, 72% idle, 2% disk wait, 8% stolen | Of the slowest 30 at healthy nodes: billing 16, large ad hoc 10, ad hoc 3; coordinators central-8 2, central-19 2, central-24 2 |
+| paused central: 1,500,000 events/s, 125 reports/s | p50 / p99 43 / 960 ms; 0% missed |  | 43 / 106 / 17,920 ms | 12% computing, 85% idle, 0% disk wait, 3% stolen | 18% computing, 75% idle, 2% disk wait, 6% stolen | Of the slowest 30 at healthy nodes: billing 12, large ad hoc 11, large dashboard 4; coordinators central-9 2, central-22 2, central-44 2 |
+| throttled central: 1,500,000 events/s, 125 reports/s | p50 / p99 42 / 488 ms; 0% missed |  | 42 / 104 / 18,432 ms | 19% computing, 79% idle, 0% disk wait, 3% stolen | 17% computing, 76% idle, 2% disk wait, 5% stolen | Of the slowest 30 at healthy nodes: billing 16, large ad hoc 14; coordinators central-19 2, central-47 2, central-28 2 |
+| lossy central: 1,500,000 events/s, 125 reports/s | p50 / p99 39 / 344 ms; 0% missed |  | 39 / 94 / 2,944 ms | 14% computing, 83% idle, 0% disk wait, 3% stolen | 18% computing, 75% idle, 2% disk wait, 5% stolen | Of the slowest 30 at healthy nodes: billing 17, large ad hoc 12, ad hoc 1; coordinators central-45 3, central-33 2, central-17 2 |
+| killed site node: 1,500,000 events/s, 125 reports/s | p50 / p99 38 / 280 ms; 0.02% missed |  | 38 / 90 / inf ms | 16% computing, 82% idle, 0% disk wait, 3% stolen | 19% computing, 71% idle, 2% disk wait, 8% stolen | Of the slowest 30 at healthy nodes: billing 11, large ad hoc 9, ad hoc 7; coordinators central-4 3, central-23 2, central-22 2 |
+| restarted central: 1,500,000 events/s, 125 reports/s | p50 / p99 34 / 272 ms; 0% missed |  | 34 / 84 / 2,560 ms | 18% computing, 79% idle, 0% disk wait, 3% stolen | 20% computing, 65% idle, 2% disk wait, 13% stolen | Of the slowest 30 at healthy nodes: billing 14, large ad hoc 8, ad hoc 4; coordinators central-46 3, central-33 3, central-36 2 |
+| cut: 234,000,000 events, until acknowledged | 86.2 s |  | 76.5 / 86.2 / 86.2 s, over site machines | 11% computing, 86% idle, 0% disk wait, 2% stolen | 34% computing, 56% idle, 3% disk wait, 7% stolen | us-east-2 (66% computing, 18% idle, 6% disk wait, 10% stolen; busiest threads fold 1.4, disk 0.62); us-east-3 (69% computing, 25% idle, 4% disk wait, 1% stolen; busiest threads fold 1.7, disk 0.54); us-east-1 (63% computing, 26% idle, 10% disk wait, 1% stolen; busiest threads fold 1.5, http 0.48; an injected fault) |
+| cut: 234,000,000 events, from the cut's end until visible | 42 s | Modelled: a replay of 29 s, on nine connections with windows of 4 MiB | 40 / 40.0 / 42 s, over central machines | 33% computing, 62% idle, 0% disk wait, 5% stolen | 23% computing, 67% idle, 2% disk wait, 8% stolen | central-38 (25% computing, 36% idle, 0% disk wait, 39% stolen; busiest threads fold 0.81, JIT 0.20); central-31 (31% computing, 57% idle, 0% disk wait, 12% stolen; busiest threads fold 0.69, query 0.60); central-46 (21% computing, 36% idle, 0% disk wait, 42% stolen; busiest threads fold 0.74, background 0.17) |
+| cut: 1,500,000 events/s, 125 reports/s | p50 / p99 27 / 232 ms; 0.01% missed |  | 27 / 74 / inf ms | 11% computing, 86% idle, 0% disk wait, 2% stolen | 31% computing, 59% idle, 3% disk wait, 7% stolen | Of the slowest 30 at healthy nodes: billing 20, large ad hoc 6, ad hoc 4; coordinators central-44 2, central-22 2, central-29 2 |
+| replay: 1,500,000 events/s, 125 reports/s | p50 / p99 61 / 480 ms; 0% missed |  | 61 / 156 / 2,752 ms | 32% computing, 63% idle, 0% disk wait, 5% stolen | 21% computing, 68% idle, 2% disk wait, 9% stolen | Of the slowest 30 at healthy nodes: billing 27, large ad hoc 2, ad hoc 1; coordinators central-19 4, central-25 2, central-29 2 |
+| dashboards: 0 events/s, 425 reports/s | p50 / p99 43 / 220 ms; 0% missed |  | 43 / 108 / 704 ms | 24% computing, 72% idle, 0% disk wait, 5% stolen | 1% computing, 97% idle, 0% disk wait, 1% stolen | Of the slowest 30 at healthy nodes: large dashboard 25, dashboard 5; coordinators central-46 6, central-28 3, central-6 3 |
+| many dashboards: 0 events/s, 1,500 reports/s | p50 / p99 92 / 544 ms; 0% missed |  | 92 / 220 / 3,072 ms | 58% computing, 35% idle, 0% disk wait, 7% stolen | 1% computing, 98% idle, 0% disk wait, 1% stolen | Of the slowest 30 at healthy nodes: large dashboard 30; coordinators central-23 3, central-16 3, central-19 2 |
+| full mix: 1,500,000 events/s, 500 reports/s | p50 / p99 72 / 704 ms; 0.00% missed |  | 72 / 180 / inf ms | 41% computing, 53% idle, 0% disk wait, 6% stolen | 20% computing, 70% idle, 2% disk wait, 7% stolen | Of the slowest 30 at healthy nodes: large ad hoc 23, ad hoc 3, billing 2; coordinators central-48 3, central-42 2, central-12 2 |
+| high ingest: 5,000,000 events/s, 500 reports/s | p50 / p99 86 / 688 ms; 0.02% missed |  | 86 / 232 / inf ms | 47% computing, 45% idle, 0% disk wait, 7% stolen | 47% computing, 42% idle, 3% disk wait, 8% stolen | Of the slowest 30 at healthy nodes: large ad hoc 17, billing 11, ad hoc 1; coordinators central-19 2, central-36 2, central-24 2 |
