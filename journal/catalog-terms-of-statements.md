@@ -1,7 +1,7 @@
 # A statement never guesses a zone or a currency
 
 **Problem.** Two wrong invoices came from the catalog. An advertiser without an entry was billed in UTC, with a warning that only the command printed. And a confirmed
-[change of currency](currency-change-relabels-amounts.md) relabelled all unbilled amounts, of which a live advertiser always has at least two days.
+[change of currency](bugs/currency-change-relabels-amounts.md) relabelled all unbilled amounts, of which a live advertiser always has at least two days.
 
 ## A missing entry
 
@@ -20,7 +20,7 @@ Events have no currency, so only the operator knows when a change takes effect. 
 
 | Option | Outcome |
 |---|---|
-| The time of the upload, by default | Failed [earlier](currency-change-relabels-amounts.md): operators upload days after the period's end. |
+| The time of the upload, by default | Failed [earlier](bugs/currency-change-relabels-amounts.md): operators upload days after the period's end. |
 | The history in the entry | Rejected. Every later upload would have to repeat it. |
 | **A document of former currencies for each advertiser** | Chosen. It is stored before the entry and read after it, so no reader relabels anything in between. |
 | A period that spans a change ends early for that advertiser | Rejected. The rules for overlapping chains assume that bounds are within two days of the period's. |

@@ -52,7 +52,7 @@ From the third on, the checker had a heap of 4 GB, and the archive and backups w
 | 2d82d053 | 1610236987904076699 | 1 GB, 300,000 | Stopped after 5 minutes, during the split, because the machine's memory ran low. |
 | The same | 2619798662433140041 | The same | Stopped after a minute, to limit the checker's heap. |
 | The same | The same | The same | **Passed**: 33.6M events, 27 faults and 2,271 answers. |
-| With the fixes of [statements](statement-during-backfill.md), [timeouts](flood-timeouts.md) and [row repairs](stalled-row-repair.md) | 1610236987904076699 | The same | **Passed**, with a statement while four nodes were down. |
+| With the fixes of [statements](bugs/statement-during-backfill.md), [timeouts](bugs/flood-timeouts.md) and [row repairs](bugs/stalled-row-repair.md) | 1610236987904076699 | The same | **Passed**, with a statement while four nodes were down. |
 | The same | The same | 512 MB, 100,000 | **Passed**: 15.9M events, and statements while four nodes were down. |
 | 5b303a04 | 1610236987904076699 | 1 GB, 300,000 | **Passed**: 33.6M events. The statement with nodes down took 81 s. |
 | The same | 2619798662433140041 | The same | **Failed**: no statement within 300 s, at a load average of 100 to 150 from other work. The log audit, which has a low priority, did not catch up. |

@@ -41,7 +41,7 @@ and three shared ones for an older hour. Digests are in the segments' footers an
   bug that both have. That is a property of reports, not of the feed.
 - **A store forgets an advertiser with its last dictionary,** so expiry had no id to list. The ids do not fit in a cursor, and a 410 for
   each raised floor means a full load every day. A node therefore adds new advertisers to a replicated document before it returns a
-  cursor. A replica records its own [before it expires a day](change-feed-omissions.md).
+  cursor. A replica records its own [before it expires a day](bugs/change-feed-omissions.md).
 - **Pages read different snapshots.** Each page checks the first page's sketch again, and invalidates the hours that differ.
 - **A purge removes digests that nobody can recompute,** so it hides any other difference in those hours, and they are listed for all
   advertisers. Skipping the check would be cheap and almost always right. Avoiding both needs digests by advertiser, or a record of the purged ones.

@@ -28,7 +28,7 @@ About 8.5 of it is in the kernel, with 3.3 in `fdatasync`. Fewer syncs would mea
 | Change | Its own gain, per row and replica |
 |---|---|
 | Rows are stored by column, in pooled blocks | None in folds and flushes (756 and 772 ns). The recount of raw rows fell from 237 to 201 ns. |
-| [An open day's value order](open-day-value-order.md) | See there |
+| [An open day's value order](bugs/open-day-value-order.md) | See there |
 | [Filters divided by time](filters-by-time.md) | See there |
 | Keys are sorted by their leading bits | 49 to 18 ns for 3,000 keys, 63 to 19 for 100,000, and 19 to 17 for 100 |
 | A block is decoded once for its short sections | None measurable (totals of 1,705 and 1,708 ns) |

@@ -140,7 +140,7 @@ answers were `partial`. Overload also causes work of its own:
 - Lagging replicas each lack different batches. With a short `log_retention` the sites delete those, and the replicas then copy
   whole hours from each other: 24M to 28M rows, for a backlog of about a thousand batches.
 - With the default retention, two nodes of one site were killed, and within 5 s five lagging replicas began such a copy. The 2 s
-  before a row repair do not take a replica's own backlog into account. [Such a repair now ends early](stalled-row-repair.md).
+  before a row repair do not take a replica's own backlog into account. [Such a repair now ends early](bugs/stalled-row-repair.md).
 
 ## A failed seed
 

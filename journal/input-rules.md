@@ -14,7 +14,7 @@ dropped, a Delta table's deleted rows were loaded, three tab-separated rows merg
 | Null markers | Every common marker, or a few | `\N` and `NULL`. `NA` is Namibia, and a cost of `NaN` is usually a failed calculation, so those need `null_text`. |
 | Quoting styles | Detect them, or take an option | An option. `a\\b` is valid in two styles with different values, so the default rejects rows that show another style. |
 | Table formats | Read their logs, or refuse them | Refuse. Three formats with deletion files would need three large libraries. |
-| A last CSV line without a line break | Reject it, or warn | At first a warning, since it is valid CSV. That [saved truncated values](truncated-csv-row-saved.md). |
+| A last CSV line without a line break | Reject it, or warn | At first a warning, since it is valid CSV. That [saved truncated values](bugs/truncated-csv-row-saved.md). |
 | A stray line under `application/json` | Choose the reader from the first bytes, or recover | Recover at the next line, outside arrays only. A choice from the first bytes misses later stray lines. Inside an array, one error could stand for many unread events. |
 | Decimals in JSON | Inspect each number first, or retry | Retry. The first decimal of an input repeats its event in a mode that inspects numbers, so other inputs pay one branch. |
 | Empty gzip members | Another library, or a loop | A loop around the JDK's reader, whose recursive call can be overridden. |

@@ -128,6 +128,6 @@ Each replica read all columns of every audited event. For late events those are 
 Equal digests were expected to be rare under load, as equal coverages are. But replicas fold the same deliveries within milliseconds, and any of four samples may match any other.
 At 29,000 events/s, four audits of 2.2M events made exactly one lookup per event. Each audit logs that count; it was not measured at the peak rate. The gain in CPU time was not measured either.
 
-A peer whose digest is right and whose rows are wrong passes the audit. The `raw_rows` check finds it, before any statement and in [scheduled runs](recount-omissions.md).
+A peer whose digest is right and whose rows are wrong passes the audit. The `raw_rows` check finds it, before any statement and in [scheduled runs](bugs/recount-omissions.md).
 
 The audit's reads now use the backlog's pacer, one per site group. In simulation, on a link of three times the write rate, rereading 20 s of logs took under 13.4 s, and fresh batches at most 1.8 s.

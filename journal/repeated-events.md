@@ -34,5 +34,5 @@ read from growing with retention.
 |---|---|
 | Refuse an open range | Not built. Fraud would stay in reports for two days, and existing scripts would fail. |
 | Replicas void matching events as they fold them | Not built. The void rows would be in no site log, and replicas would differ while a rule spreads. |
-| Central nodes send the corrections | Not built at first, because they would need write access to the sites. [Added later](late-events-after-void.md). |
+| Central nodes send the corrections | Not built at first, because they would need write access to the sites. [Added later](bugs/late-events-after-void.md). |
 | Record the selection, and refuse statements that would bill a match | Chosen. Invoices are right, but alone it leaves a late event in reports until `void-late` runs. |

@@ -9,14 +9,14 @@
 | `DamageRunTest`, `WarehouseTest` | 4 seeds instead of 6, and 2 instead of 3 | 6 and 3 again, with the newer faults |
 | The short history check | Polled the change feed and the counters every 5 s, and read only over HTTP/1.1 | Every second, and half of the reads over HTTP/2 |
 | Corrupt rollup files of 0.1.0 | Untested since cubes replaced them | `ReleaseFixtureTest` flips a bit in each of a node's files. |
-| Cluster tests | Waited for the nodes' documents before they stopped one | The wait hid a [bug](ready-before-documents-are-copied.md), and is gone. |
+| Cluster tests | Waited for the nodes' documents before they stopped one | The wait hid a [bug](bugs/ready-before-documents-are-copied.md), and is gone. |
 | The upgrade | CI had only files of 0.1.0 | `ReleaseFixtureTest` also opens and restores files of 0.2.0. `bin/test-upgrade` needs the git history, so CI skips it; it covers both releases. |
 
 ## Former tests that were wrong
 
 **`RepairTest` without latency** started three replicas in turn, and required that only the last, with the largest disk, answers. Half of that was wrong: the first two can reach
 each other before the third runs. They cannot tell it from a node that never returns, and the same promise required them to answer "with two running replicas". So no
-system could keep the middle one silent for all timings. The other half, that the largest disk answers at once, [was not wrong](review-of-test-changes.md#the-restart-of-a-shard), and [holds again](staggered-restart.md).
+system could keep the middle one silent for all timings. The other half, that the largest disk answers at once, [was not wrong](review-of-test-changes.md#the-restart-of-a-shard), and [holds again](bugs/staggered-restart.md).
 The replacement has the former assertions in each case where they hold:
 
 | Start | Assertions |

@@ -34,7 +34,7 @@ Release 0.1.0 promised that the replica with the most batches answers as soon as
 
 Requiring the middle one to stay silent was wrong, as it cannot know that a third will start. But the largest need not wait for it: in four seeds both answer, each under its own watermarks.
 So the promise was narrowed, not shown to be impossible. The shard answers within 1 s in every seed, and all batches end on all disks; its first answers can have older watermarks than
-the largest disk would give. `RepairTest.largestDiskAnswersAtOnceAfterAStaggeredRestart` has the former promise, and passes since a [later fix](staggered-restart.md).
+the largest disk would give. `RepairTest.largestDiskAnswersAtOnceAfterAStaggeredRestart` has the former promise, and passes since a [later fix](bugs/staggered-restart.md).
 
 ## Tests that are expected to fail
 
@@ -67,19 +67,19 @@ Another independent review, run by a model, covered commits 5b303a04 to c25faaa3
 | `SimulatedNetwork` | Right. A name that is added again can have a lower generation, so the topology version decides the route. No fault is removed. |
 | `ClosedPeriodTest`, `AccessControlTest` and the rest | As strict or stricter. Sites may call one more endpoint, which the manual lists. |
 
-**One promise became weaker, and is [restored](all-clocks-set-back.md) for errors up to `max_lateness`.** `CentralTimeTest.slowClocksOnAllNodesChangeNoClosedPeriod` passes on 5b303a04, and is expected to fail on c25faaa3. Slow clocks are a tolerated fault.
+**One promise became weaker, and is [restored](bugs/all-clocks-set-back.md) for errors up to `max_lateness`.** `CentralTimeTest.slowClocksOnAllNodesChangeNoClosedPeriod` passes on 5b303a04, and is expected to fail on c25faaa3. Slow clocks are a tolerated fault.
 The change that broke it admits late events after all clocks were fast, which is not one. **Shard restart** had lost its promise for the first two replicas, and has it again.
 
 | Claim that no fix exists | Verdict |
 |---|---|
-| [Two old disks](two-old-site-disks.md) without a witness; [a replaced machine](replaced-and-cloned-machines.md) with an emptied peer | Proofs: the indistinguishable run has a guarantee of progress. |
-| [Clones and revoked certificates](replaced-and-cloned-machines.md); [zone rules](zone-rules-differ-between-nodes.md) | Proofs only while the other party is unreachable |
-| [Vanished wrong figures](change-feed-omissions.md) | A proof for faults that leave no file |
-| [Re-stamped copies](copies-outside-the-search.md) | A proof that none can be decided, but not that none can be flagged |
-| [Slow clocks](slow-mirror-changes-closed-period.md); [fast clocks and a reboot](watermarks-under-wrong-clocks.md) | Not proofs. The runs are indistinguishable, but refusing in both is safe. |
-| [Streams](streams-are-never-forgotten.md), [mapped pages](read-errors-stop-replica.md), [dictionaries](dictionaries-on-a-full-disk.md), [rollback](rollback-drops-statements.md) | Not proofs. Each has a design that was not built. |
+| [Two old disks](bugs/two-old-site-disks.md) without a witness; [a replaced machine](bugs/replaced-and-cloned-machines.md) with an emptied peer | Proofs: the indistinguishable run has a guarantee of progress. |
+| [Clones and revoked certificates](bugs/replaced-and-cloned-machines.md); [zone rules](bugs/zone-rules-differ-between-nodes.md) | Proofs only while the other party is unreachable |
+| [Vanished wrong figures](bugs/change-feed-omissions.md) | A proof for faults that leave no file |
+| [Re-stamped copies](bugs/copies-outside-the-search.md) | A proof that none can be decided, but not that none can be flagged |
+| [Slow clocks](bugs/slow-mirror-changes-closed-period.md); [fast clocks and a reboot](bugs/watermarks-under-wrong-clocks.md) | Not proofs. The runs are indistinguishable, but refusing in both is safe. |
+| [Streams](bugs/streams-are-never-forgotten.md), [mapped pages](bugs/read-errors-stop-replica.md), [dictionaries](bugs/dictionaries-on-a-full-disk.md), [rollback](bugs/rollback-drops-statements.md) | Not proofs. Each has a design that was not built. |
 
 ## Later changes
 
 An independent test, run by a model, read these. The history check's `BillingClient` is as strict. The click case of `RepeatGateTest` is an expected failure again, since its fix was undone.
-`FullDiskTest.expiryOfOnlyRawRowsFreesAFullDisk` restores the workload of a former expected failure. The [new expectation](replacement-repeats-a-double-charge.md) of `BillingModelTest` has been reviewed: it keeps the final equality, but its two allowances reuse the product's rules.
+`FullDiskTest.expiryOfOnlyRawRowsFreesAFullDisk` restores the workload of a former expected failure. The [new expectation](bugs/replacement-repeats-a-double-charge.md) of `BillingModelTest` has been reviewed: it keeps the final equality, but its two allowances reuse the product's rules.

@@ -30,7 +30,7 @@ before it noticed, and the node that resumes would trust them. So a backup runs 
 Instead each use writes its own marker, and the backups' sweeper leaves alone what has an archive marker beside it.
 
 Random names were never reused, but hashes can be. Nodes therefore report their local sealed files to the sweeper. A file that is built again with equal bytes
-while a sweeper pauses needs [more](sweep-races-upload.md).
+while a sweeper pauses needs [more](bugs/sweep-races-upload.md).
 
 ## Stubs
 

@@ -1,6 +1,6 @@
 # A statement's computation can outlast its request
 
-**Problem.** While a backfill [keeps changing a period](statement-during-backfill.md), a request recounts the changed hours and searches them for repeats, on the snapshots that it bills. All of that had to fit in one request:
+**Problem.** While a backfill [keeps changing a period](bugs/statement-during-backfill.md), a request recounts the changed hours and searches them for repeats, on the snapshots that it bills. All of that had to fit in one request:
 at most 100M changed rows on a shard, 10 s for the search, and `query_timeout` for each query. An hour of a production shard has about 104M rows, so one changing hour held every statement back, and each retry began again.
 
 | Option | Outcome |

@@ -28,7 +28,7 @@ watermark an hour too late, and lacked 9 to 16 acknowledged batches before it.
 | Discard one that exceeds that of a peer with the same batches | Rejected by reasoning: the stopped replica may have the site's last batch alone. |
 | Store each range by which a clock went back, and exchange the ranges with peers | Chosen. A stored watermark inside a range is discarded, and returns if a peer or mirror confirms it. A paused replica or mirror finds the range by its monotonic clock. |
 
-Not solved: a backup, or a whole [rebooted shard](watermarks-under-wrong-clocks.md), that no running node sees between the correction and the wrong time. Its watermark is then in the past, and
+Not solved: a backup, or a whole [rebooted shard](bugs/watermarks-under-wrong-clocks.md), that no running node sees between the correction and the wrong time. Its watermark is then in the past, and
 nothing in it shows the error. A backup's author therefore replaces a backup from the future at once.
 
 Other remembered times: a reconciliation run from the future is ignored, an archive mark is made again, and a report's remaining life is
@@ -43,7 +43,7 @@ Refusing every write on any disagreement would stop a site with two differently 
 everything only when its peers agree with each other. Release times are corrected rather than discarded: the present is a true upper
 bound for them, and without one the log would expire at once.
 
-Retention no longer uses the wall clock ([slow-clocks-shorten-retention.md](slow-clocks-shorten-retention.md)).
+Retention no longer uses the wall clock ([slow-clocks-shorten-retention.md](bugs/slow-clocks-shorten-retention.md)).
 
 ## Log positions
 

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Delays a higher raw floor until the store has the declared-lost batches of both peers. The
  * retention barrier omits those, and the rollups of different ones cannot be merged; see
- * journal/empty-replicas-outvote-lost-batches.md. Event loop only.
+ * journal/bugs/empty-replicas-outvote-lost-batches.md. Event loop only.
  */
 final class LostBatchGate {
   private static final Logger LOGGER = LoggerFactory.getLogger(LostBatchGate.class);

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * The promised behavior in the cases that site nodes cannot tell from those of {@link
- * KnownLimitsTest}; see journal/replaced-and-cloned-machines.md.
+ * KnownLimitsTest}; see journal/bugs/replaced-and-cloned-machines.md.
  */
 class DuplicateMachineTest {
   private final ReplicationFixture fixture =

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The open defects of watermarks and releases. Each has a file in journal/. */
+/** The open defects of watermarks and releases. Each has a file in journal/bugs/. */
 class KnownLimitsTest {
   private static final long HOUR_MS = Duration.ofHours(1).toMillis();
 

@@ -215,7 +215,7 @@ class FullDiskTest {
   @Test
   @ExpectedToFail(
       value =
-          "The oldest day's unflushed rows exceed the reserves; see journal/raw-expiry-on-full-disks.md",
+          "The oldest day's unflushed rows exceed the reserves; see journal/bugs/raw-expiry-on-full-disks.md",
       withExceptions = AssertionError.class)
   void expiryOfOnlyRawRowsNeedsNoSpaceForALargeFlush() {
     StoreFixture full = createFullStore(/* hasReserve= */ true, /* hasCubes= */ false);
@@ -270,7 +270,7 @@ class FullDiskTest {
   @Test
   @ExpectedToFail(
       value =
-          "A segment is deleted only after its copy is written; see journal/purge-on-full-disks.md",
+          "A segment is deleted only after its copy is written; see journal/bugs/purge-on-full-disks.md",
       withExceptions = AssertionError.class)
   void purgeNeedsNoReserve() {
     storedEvents.clear();

@@ -26,7 +26,8 @@ class ManifestLimitsTest {
 
   @Test
   @ExpectedToFail(
-      value = "Coverages list every stream forever; see journal/streams-are-never-forgotten.md",
+      value =
+          "Coverages list every stream forever; see journal/bugs/streams-are-never-forgotten.md",
       withExceptions = AssertionError.class)
   void manifestDoesNotGrowWithExpiredStreams() {
     Coverage coverage = Coverage.EMPTY;

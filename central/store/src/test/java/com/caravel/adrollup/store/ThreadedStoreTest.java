@@ -195,7 +195,7 @@ class ThreadedStoreTest {
 
   @Test
   @ExpectedToFail(
-      value = "Java reports the fault asynchronously; see journal/read-errors-stop-replica.md",
+      value = "Java reports the fault asynchronously; see journal/bugs/read-errors-stop-replica.md",
       withExceptions = AssertionError.class)
   void unreadableMappedPageDamagesOnlyItsDay(@TempDir Path directory) throws Exception {
     CompletableFuture<Throwable> mappingError = new CompletableFuture<>();

@@ -321,7 +321,7 @@ class ImmutableDictionaryTest {
 
   @Test
   @ExpectedToFail(
-      value = "A log can be read only in memory; see journal/dictionaries-on-a-full-disk.md",
+      value = "A log can be read only in memory; see journal/bugs/dictionaries-on-a-full-disk.md",
       withExceptions = AssertionError.class)
   void startOnAFullDiskLoadsOnlyTheNewestLogs() throws IOException {
     List<FileEntry> logs = new ArrayList<>();

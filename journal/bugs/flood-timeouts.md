@@ -1,11 +1,11 @@
 # A flood's queries failed with `query_timeout`
 
-**Found by** the project's `query-results` scenario; [the journal](query-admission.md#open-complex-queries-as-a-backlog) admitted it.
+**Found by** the project's `query-results` scenario; [the journal](../query-admission.md#open-complex-queries-as-a-backlog) admitted it.
 
 **Cause.** A query's cost is known only after its admission, so a flood's first seconds admit more than the idle cores can finish. Those queries then got `query_timeout`, which says that the
 query itself is too expensive. The command line and the dashboard resubmit it as an asynchronous report, which adds to the load.
 
-**Fix.** A missed timeout is the refusal `query_overloaded`, with `Retry-After`, if other queries explain it; [Overload](../docs/query-engine.md#overload) has the conditions. A query whose own cost exceeds the
+**Fix.** A missed timeout is the refusal `query_overloaded`, with `Retry-After`, if other queries explain it; [Overload](../../docs/query-engine.md#overload) has the conditions. A query whose own cost exceeds the
 timeout still gets `query_timeout` during a flood, so its client still moves on to an asynchronous report.
 
 **Not changed.** The refusal can come late. With the memory budget and the default timeout, two floods of 50 reports of 900,000 rows a second already had only answers and refusals. Of the admitted reports, 25 of 152 and 5 of 62 were

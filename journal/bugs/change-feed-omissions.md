@@ -15,5 +15,5 @@ A call that sees a floor already reads a majority. A replica that takes the floo
 **Tests.** `RetentionTest.changeFeedListsDataThatArrivesAndExpiresBetweenTwoCalls`, `RetentionEnforcerTest.onlyTheRollupFloorWaitsUntilTheExpiryIsRecorded`
 and `ChangeFeedTest.listsAnAdvertiserThatArrivesAndExpiresBetweenTwoCalls`.
 
-**Open: wrong figures that vanish before a check finds them** can leave no evidence on any node, and then no feed can list them ([The change feed](change-feed.md#traps)). The cluster's state after such a fault equals that without it, and the feed is a function of that state and the cursor. So it would have to list every hour that any report has read, in
+**Open: wrong figures that vanish before a check finds them** can leave no evidence on any node, and then no feed can list them ([The change feed](../change-feed.md#traps)). The cluster's state after such a fault equals that without it, and the feed is a function of that state and the cursor. So it would have to list every hour that any report has read, in
 every call, although it promises to list unchanged hours only for stated causes. Listing everything after each restart would satisfy the test below, but not fix the bug: a memory fault during one query needs no restart. A wrong file is evidence until a merge deletes it; recounting before each merge was not built. `ChangeFeedTest.listsAWrongFigureThatVanishesBeforeAnyCheck` is expected to fail.

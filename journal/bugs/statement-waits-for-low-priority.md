@@ -1,6 +1,6 @@
 # A statement waited minutes for the log audit
 
-**Found by** the history check, which [got no statement within 300 s](central-memory-budget.md) on a saturated machine.
+**Found by** the history check, which [got no statement within 300 s](../central-memory-budget.md) on a saturated machine.
 
 **Cause.** All reconciliation threads had nice value 10, a tenth of the normal weight, yet a statement waits for each of them.
 

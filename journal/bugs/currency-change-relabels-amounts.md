@@ -14,7 +14,7 @@ The planner divides their scans at the change, and omits the periods that a filt
 | Change at the time of the upload | The next statement bills its whole period in the new currency, and a typing error could not be corrected. |
 | Store the history in the entry | A replaced statement would leave it wrong, and changes under 0.2.0 would be missing. |
 
-**Unbilled amounts** took the new currency until uploads got a [date of effect](catalog-terms-of-statements.md).
+**Unbilled amounts** took the new currency until uploads got a [date of effect](../catalog-terms-of-statements.md).
 
 No rule over the present inputs avoids that. Take an entry in yen, unbilled amounts, and a confirmed upload in dollars. If yen was a typing error, or the change took effect at the last statement's end, the amounts are dollars.
 If it takes effect with the upload, they are yen. Events have no currency, so the requests are identical. A fix needs a new input, a date of effect.

@@ -1,6 +1,6 @@
 # An old disk kept references to deleted archive files
 
-**Found by** the design review in [storage-ownership.md](storage-ownership.md). A test reproduced it: a replica restarted on an image from before a purge, whose archived files the cleanup had deleted.
+**Found by** the design review in [storage-ownership.md](../storage-ownership.md). A test reproduced it: a replica restarted on an image from before a purge, whose archived files the cleanup had deleted.
 It kept those references, could neither read nor purge the day, and would have passed them to any peer that was rebuilt from it.
 
 **Cause.** A stub with intact bytes counted as an intact file. A failed read of the archive started no repair, since all replicas usually share the object.

@@ -10,6 +10,6 @@ Real nodes recover too, with one damaged peer lagging.
 A change that let the rebuild ask the site was built, and removed because the test passes without it.
 
 If the site no longer has those batches either, both days stay damaged and the empty replica answers nothing. Each batch then has no intact copy,
-which exceeds the tolerated faults and needs a [restore](../docs/restore.md).
+which exceeds the tolerated faults and needs a [restore](../../docs/restore.md).
 
 **Test.** `EmptyPeerRepairTest` covers both cases.

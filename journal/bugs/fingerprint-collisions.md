@@ -4,7 +4,7 @@
 
 **Symptom.** Two publisher names with equal fingerprints were constructed in seconds. A top-N merge added their sums, and omitted the leading one.
 
-**Cause.** Merges matched groups by a 94-bit [fingerprint](shard-merge.md#fingerprints) with public seeds. Eight chosen bytes make komihash ignore the next seven, which leaves a birthday search on 30 bits.
+**Cause.** Merges matched groups by a 94-bit [fingerprint](../shard-merge.md#fingerprints) with public seeds. Eight chosen bytes make komihash ignore the next seven, which leaves a birthday search on 30 bits.
 
 **First attempt.** A secret seed stopped constructed collisions, but left those by chance: 3 in 10^11 for a billion groups. Any substitute shorter than the keys has some.
 

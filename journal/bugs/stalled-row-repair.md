@@ -1,6 +1,6 @@
 # Row repairs added to an overload
 
-**Found by** the project's [history check](history-check.md#reaching-the-peak-rate).
+**Found by** the project's [history check](../history-check.md#reaching-the-peak-rate).
 
 **Symptom.** On a saturated machine, two replicas began to copy rows from each other, and took 111 s for 2.8M and 3.1M rows. No other repair can run on a replica meanwhile.
 

@@ -10,7 +10,7 @@ These are CPU ns per event and replica, from single runs of `bin/benchmark lifet
 
 | Data | Change | Numbering values | Merges and cubes | Recount of cubes | Total |
 |---|---|---|---|---|---|
-| Ordinary, 100,000 events/s for 3 minutes; side by side | Provisional cubes and the recount, together with [rows by column](fold-cost.md) | | 580 to 499 | 218 to 145 | 1,895 to 1,724 |
+| Ordinary, 100,000 events/s for 3 minutes; side by side | Provisional cubes and the recount, together with [rows by column](../fold-cost.md) | | 580 to 499 | 218 to 145 | 1,895 to 1,724 |
 | Two million publishers, 29,000 events/s for 6 minutes, 3 GB heap; one after the other | Prefixes, together with the radix sort and the filters' buckets | 561 to 172 | 1,061 to 595 | | 2,914 to 2,100 |
 
 Reports planned about as many rows as before. Side by side at the second row's settings, two million publishers now take 2,466 ns and ordinary data 1,985: 1.24 times as much.

@@ -1,6 +1,6 @@
 # A paused sweeper deleted a file that was uploaded again
 
-**Found by** the design review in [shared-objects.md](shared-objects.md). A test that stores the file before each storage request of a sweep in turn reproduced it.
+**Found by** the design review in [shared-objects.md](../shared-objects.md). A test that stores the file before each storage request of a sweep in turn reproduced it.
 
 **Cause.** Files are named by their hashes, so a deleted name can return. Nothing ordered the sweeper's last check and its deletion against an upload.
 

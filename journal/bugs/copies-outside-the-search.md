@@ -11,7 +11,7 @@ A statement compared conversions within 100 days, and other events only where on
 | The same, in an open day | Fixed. Those hours change during each search, so no result is stored. The expiry reads their conversions, and the minute after the floor, on one snapshot. |
 | A click up to a minute from its original | Open. A fix was built and undone; see below. |
 | It is in days that expire before the chain's first statement, or arrives after its original has expired | Open. A cluster without statements must be able to expire, and an expired original leaves no id to compare; keeping hashes of ids was not built. Keep raw rows for 100 days beyond billing. |
-| A conversion over 100 days from its original, a later click, or an impression with an unrelated time | Open, and not built. It needs the join of all ids that was [estimated](repeated-events.md) at 10 TB of hashes a month. |
+| A conversion over 100 days from its original, a later click, or an impression with an unrelated time | Open, and not built. It needs the join of all ids that was [estimated](../repeated-events.md) at 10 TB of hashes a month. |
 
 A wider search could flag these cases, but not decide them. The time is part of the identity, so a retry with another time and a second event with the same id are the same input.
 The search can only stop a statement and ask. `adrollup raw repeated-ids` lists the shared ids of a range, for an operator who knows the sender.

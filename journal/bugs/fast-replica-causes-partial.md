@@ -10,7 +10,7 @@
 
 **Cost.** One field per probe. That replica's cache is unused meanwhile.
 
-**Later.** A replica now [refuses a partial answer](slow-replicas.md#partial-answers) while a peer may be current. That covers a fast clock, so the field and the ranking are gone.
+**Later.** A replica now [refuses a partial answer](../slow-replicas.md#partial-answers) while a peer may be current. That covers a fast clock, so the field and the ranking are gone.
 
 **Limit.** Answers that the fast node coordinates, or that use it before the next probe or as a fallback, are still `partial`. Two clocks cannot show which is wrong, and trusting the earlier one would hide real delays.
 

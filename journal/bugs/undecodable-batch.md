@@ -10,6 +10,6 @@
 
 The hold remains for batches of earlier releases. It is the only safe behaviour: a watermark past the batch would claim events that no report has.
 
-**Cost.** One decode per event at the sites, which [took](batch-format.md) 69 ns without decompression. The effect on ingest was not measured.
+**Cost.** One decode per event at the sites, which [took](../batch-format.md) 69 ns without decompression. The effect on ingest was not measured.
 
 **Tests.** `EncodedBatchTest`. `MirroringTest.holdsWatermarkAtUndecodableBatchAndFoldsTheRest` checks the hold. There is no expected failure, because it could pass only with a false watermark.

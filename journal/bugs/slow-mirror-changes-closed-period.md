@@ -14,6 +14,6 @@ Before it lowers the bound it asks all central nodes, and any clock that agrees 
 
 - All clocks [go back together](all-clocks-set-back.md) by over `max_lateness`.
 
-A second case, at feature level 1, ended with that level's [own rules](one-way-upgrades.md).
+A second case, at feature level 1, ended with that level's [own rules](../one-way-upgrades.md).
 
 **Test.** `CentralTimeTest`, with an expected failure for each open case.

@@ -17,7 +17,7 @@ Afterwards that replica must share a digest of each changed hour with every peer
 
 **Cost.** Such a request can take 40 s longer, and repeats the recount for each query. Open voids are checked [in each query](void-between-statement-queries.md). The central nodes' protocol changed.
 
-**Open.** Changed hours that cannot be recounted within a query needed [another design](statements-that-outlast-a-request.md).
+**Open.** Changed hours that cannot be recounted within a query needed [another design](../statements-that-outlast-a-request.md).
 The history check's overlapping faults still yield no statement: two central nodes are down, one is down while another has restarted, or the saturated shards lag behind the sites.
 
 **Tests.** `ChangingPeriodTest`. On real processes, with one node of the shard and of each group killed, both statements now took under 6 s. The history check now ends its load with one central node and one node of each group down, and fails without a statement.
