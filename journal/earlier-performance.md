@@ -164,3 +164,33 @@ median and the range, with latencies in milliseconds.
 
 Every run accepted 1.5M events/s. No report was refused, partial or over 3 s, and none of a run's 61 checked answers was wrong.
 The figure in bold is worse than the baseline's. [An earlier run](baseline.md#the-tag-against-bae0d10) had one like it, probably from [pauses of the load driver](small-requests.md#the-acknowledgement-p99-of-421-ms).
+
+## The query engine
+
+Scanning 23 million raw rows of one advertiser for five metrics, on one thread of a busy 2-core AMD EPYC machine:
+
+| Query | CPU per row: median of seven | Best |
+|---|---|---|
+| By country and device | 6.0 ns | 4.1 ns |
+| One region, by campaign | 4.6 ns | 4.4 ns |
+| All devices but one, top 100 creatives | 6.4 ns | 5.1 ns |
+| Top 100 publishers | 9.5 ns | 6.1 ns |
+| By day and publisher, top 1,000 | 13.7 ns | 11.1 ns |
+| By creative and placement, top 100 | 13.7 ns | 9.9 ns |
+
+On 16 cores, one shard of 60 million events without ingest answers 2,000 dashboard queries/s over HTTP
+with a p99 of 42 ms, at about 5 ms of CPU each. The large advertiser's month in `Asia/Kolkata` is 15
+million raw rows there; its top 1,000 by cost take:
+
+| Median (maximum) of 15 requests | All nodes up | Just after one is killed |
+|---|---|---|
+| By day and publisher | 18 (21) ms | 20 (118) ms |
+| By creative, publisher, country and device | 48 (55) ms | 48 (55) ms |
+
+Merging all groups is the slow case: on several shards, a top-N by descending `cpm_micros` costs about
+0.26 µs of CPU per group and shard, besides the scan.
+
+Striping: On cached data and one shard, five reports of over 2 CPU seconds were
+1.5 times faster striped, for 36% more CPU, and 1.25 times faster with one replica down. On two shards, the mean ad hoc query was 7% faster, for 14% more CPU.
+A top-N of many similar groups can be slower on a
+single shard, which otherwise needs no merge ([measurements](striped-reports.md)).
