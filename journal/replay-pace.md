@@ -42,3 +42,7 @@ and catches up. The gain for reports is not measured.
 
 - A row repair sums rows by their time of saving. Batches that are missing from a replay are spread over all of those times, so that repair copied 66M rows. With the default `log_retention`, mirrors supply such batches instead.
 - Events that are saved during a second cut are backlog, and wait for the older backlog: up to 147 s in this run.
+
+## Second run of three billion events
+
+The question: with the changes above, does every replica finish, at 5M events/s or more, and what then sets report p99? The plan and machines are those of the first run.
