@@ -159,6 +159,14 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
   /** Gives the advertisers of the ranks [startRank, endRank) the time zones of their dashboards. */
   public void uploadTimeZones(Catalog catalog, int startRank, int endRank)
       throws IOException, InterruptedException {
+    JsonNode body = createTimeZoneUpload(catalog, startRank, endRank);
+    var _ =
+        selectClient(getCentralNodes())
+            .sendRequest(ApiRequest.of("POST", "/v1/catalog").withJsonBody(body).asIdempotent());
+  }
+
+  /** Returns the request body of {@link #uploadTimeZones}. */
+  public static JsonNode createTimeZoneUpload(Catalog catalog, int startRank, int endRank) {
     ObjectNode body = Json.MAPPER.createObjectNode();
     ArrayNode advertisers = body.putArray("advertisers");
     for (int rank = startRank; rank < endRank; rank++) {
@@ -167,9 +175,7 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
           .put("id", Long.toString(catalog.getAdvertiserId(rank)))
           .put("time_zone", catalog.getTimeZone(rank).getId());
     }
-    var _ =
-        selectClient(getCentralNodes())
-            .sendRequest(ApiRequest.of("POST", "/v1/catalog").withJsonBody(body).asIdempotent());
+    return body;
   }
 
   /** Receives the whole answer without storing it, and returns an empty string. */

@@ -65,6 +65,7 @@ public record MachineRun(
       }
     }
     if (schedule.getDeployment().getMachines(Machine.Role.CLIENT).getFirst().equals(machine)) {
+      tasks.startTask(new TimeZoneUploader(context)::uploadTimeZones);
       monitors.startTask(new Probes(context)::pollProbes);
       monitors.startTask(new StatementSender(context)::sendStatements);
       long deadlineMs = schedule.getEndMs() + (keepsNode ? EXTENDED_TOTALS_MS : -TOTALS_MARGIN_MS);

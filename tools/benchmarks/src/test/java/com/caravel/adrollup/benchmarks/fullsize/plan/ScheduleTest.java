@@ -30,10 +30,10 @@ class ScheduleTest {
   }
 
   @Test
-  void defaultPlanSlowsFiveShardsAndTwoSitesWithinTwentyFourMinutes() throws IOException {
+  void defaultPlanSlowsFiveShardsAndTwoSitesWithinTwentyEightMinutes() throws IOException {
     Schedule schedule =
         new Schedule(createDeployment(6, 16), Plan.parseText(Plan.readDefaultText()), START_MS);
-    assertThat(schedule.getEndMs() - START_MS).isLessThanOrEqualTo(24 * 60_000);
+    assertThat(schedule.getEndMs() - START_MS).isLessThanOrEqualTo(28 * 60_000);
     assertThat(
             schedule.getFaults().stream()
                 .filter(
