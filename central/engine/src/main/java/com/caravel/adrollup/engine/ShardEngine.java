@@ -213,6 +213,7 @@ public final class ShardEngine {
     return Futures.invokeSafely(
             () -> {
               memory.reserve(byteCount);
+              memory.markFixed();
               return action.get();
             })
         .whenComplete((_, _) -> memory.close());

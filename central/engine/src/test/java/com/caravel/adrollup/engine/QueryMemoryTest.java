@@ -85,7 +85,7 @@ class QueryMemoryTest {
   }
 
   @Test
-  void quotaRefusesAllButTheOldestLargeAccount() {
+  void quotaLeavesOtherAccountsWhatTheOldestDoesNotUse() {
     MemoryQuota quota = new MemoryQuota(8 << 20, 16 << 20);
     MemoryQuota.Account oldest = quota.openAccount();
     MemoryQuota.Account other = quota.openAccount();
@@ -93,6 +93,7 @@ class QueryMemoryTest {
 
     other.reserve(1_000);
     assertThat(other.tryReserve(1 << 20)).isFalse();
+    other.reserve(3 << 20);
     assertThatThrownBy(() -> other.reserve(2 << 20)).hasMessageContaining("Other queries hold");
     assertThatThrownBy(() -> oldest.reserve(5 << 20)).hasMessageContaining("Lower its limit");
 
@@ -100,6 +101,24 @@ class QueryMemoryTest {
     other.reserve(2 << 20);
     other.close();
     assertThat(quota.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void largeQueriesLeaveMemoryToTheOldestRunningOneAndToSmallOnes() {
+    MemoryQuota quota = new MemoryQuota(64 << 20, 128 << 20);
+    MemoryQuota.Account storedOutput = quota.openAccount();
+    storedOutput.reserve(2 << 20);
+    storedOutput.markFixed();
+    MemoryQuota.Account oldest = quota.openAccount();
+    oldest.reserve(2 << 20);
+    MemoryQuota.Account other = quota.openAccount();
+
+    assertThat(other.tryReserveResult(50 << 20)).isFalse();
+    other.reserve(62 << 20);
+    assertThatThrownBy(() -> other.reserve(1 << 20)).hasMessageContaining("Other queries hold");
+    quota.openAccount().reserve(2 << 20);
+    oldest.reserve(60 << 20);
+    assertThat(quota.getReservedBytes()).isEqualTo(128 << 20);
   }
 
   @Test

@@ -68,6 +68,26 @@ class LargeResultTest {
     assertAnswerCount(new LargeOperation(encoded, 0), 3);
   }
 
+  @Test
+  void reportsWaitForTheMemoryThatOthersHold() {
+    LargeOperation operation =
+        new LargeOperation(ByteBuffer.allocate(1), MemoryBudget.MERGES.getBytes() / 10);
+    cluster.nodes.values().forEach(node -> node.service.registerOperation(operation));
+    cluster.simulation.runFor(1_000);
+    CompletableFuture<Boolean> mergeEnd = new CompletableFuture<>();
+    List<CompletableFuture<Boolean>> results =
+        IntStream.range(0, 4)
+            .mapToObj(_ -> startQuery(operation, QueryKind.REPORT, mergeEnd))
+            .toList();
+
+    cluster.simulation.runFor(1_000);
+    mergeEnd.complete(true);
+
+    assertThat(results).allMatch(cluster.simulation::await);
+    cluster.simulation.runFor(1_000);
+    assertThat(cluster.getTotalPinnedCount()).isZero();
+  }
+
   private void assertAnswerCount(LargeOperation operation, int maxCount) {
     cluster.nodes.values().forEach(node -> node.service.registerOperation(operation));
     cluster.simulation.runFor(1_000);
@@ -95,13 +115,18 @@ class LargeResultTest {
 
   private CompletableFuture<Boolean> startQuery(
       LargeOperation operation, CompletableFuture<Boolean> mergeEnd) {
+    return startQuery(operation, QueryKind.SINGLE_CALL, mergeEnd);
+  }
+
+  private CompletableFuture<Boolean> startQuery(
+      LargeOperation operation, QueryKind kind, CompletableFuture<Boolean> mergeEnd) {
     ReportQuery query = TimedCluster.createQuery(1);
     return cluster
         .getNode("central-1")
         .service
         .runQuery(
             query,
-            QueryKind.SINGLE_CALL,
+            kind,
             attempt -> {
               // Like the engine's merges, this one stops when its session closes.
               CompletableFuture<Boolean> merge = mergeEnd.copy();

@@ -8,6 +8,7 @@ import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.engine.schedule.MorselScheduler;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
@@ -42,9 +43,9 @@ class SharedScanTest {
   private final Simulation simulation = new Simulation(1);
   private final MorselScheduler scheduler =
       new MorselScheduler(simulation.getMachine("us-east-1").start().loop(), WorkerPool.QUERY, 2);
-  private final TableEngine engine =
-      new TableEngine(
-          new Resources(1 << 28, new Tuning(128, 64, 1 << 10, 64, 64, 512, 1 << 12)), 2, 1 << 26);
+  private final Resources resources =
+      new Resources(1 << 28, new Tuning(128, 64, 1 << 10, 64, 64, 512, 1 << 12));
+  private final TableEngine engine = new TableEngine(resources, 2, 1 << 26);
   private final TestEvents generator =
       new TestEvents(
           new SplittableRandom(1), TestEvents.Amounts.POSITIVE, false, DAY_MS, 2 * DAY_MS);
@@ -98,6 +99,32 @@ class SharedScanTest {
   }
 
   @Test
+  void roundsScanAgainIfOtherQueriesHoldTheMemoryForAllGroups() throws IOException {
+    List<Event> events =
+        IntStream.range(0, 16_000)
+            .mapToObj(
+                index -> generator.createEvent().toBuilder().setPlacement("p" + index).build())
+            .toList();
+    try (TestTables tables = new TestTables();
+        MemoryQuota.Account other = resources.openAccount()) {
+      List<TableRead> reads =
+          List.of(new TableRead(tables.buildTable(SPEC, events, BuildLimits.DEFAULT)));
+      other.reserve(1 << 28);
+
+      PartialResult count =
+          fetchGroups(query, GroupSelection.ofHashRange(0, GroupHash.LIMIT, 10), reads);
+      List<PartialResult> ranges =
+          IntStream.range(0, RANGE_COUNT)
+              .mapToObj(range -> fetchRange(range, reads, List.of(), 1))
+              .toList();
+
+      assertThat(count.getOmittedGroupCount()).isEqualTo(events.size());
+      assertThat(countEvents(ranges)).isEqualTo(events.size());
+      assertThat(resources.getReservedBytes()).isEqualTo(1 << 28);
+    }
+  }
+
+  @Test
   void aSearchOfFewGroupsScansAtMostTwice() throws IOException {
     List<Event> events = Stream.generate(generator::createEvent).limit(2_000).toList();
     ReportQuery hours =
@@ -131,7 +158,8 @@ class SharedScanTest {
   private PartialResult fetchRange(
       int range, List<TableRead> reads, List<PartialResult> deltas, long searchId) {
     int width = GroupHash.LIMIT / RANGE_COUNT;
-    GroupSelection selection = GroupSelection.ofHashRange(range * width, (range + 1) * width, 500);
+    GroupSelection selection =
+        GroupSelection.ofHashRange(range * width, (range + 1) * width, 1_500);
     return simulation.await(
         engine.computeGroups(
             query, selection, reads, deltas, searchId, scheduler.createJob(new Cancellation())));

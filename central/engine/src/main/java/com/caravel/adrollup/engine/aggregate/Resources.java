@@ -77,6 +77,10 @@ public final class Resources {
     return quota.openAccount();
   }
 
+  public MemoryPool getPassMemory() {
+    return memory;
+  }
+
   public Tuning getTuning() {
     return tuning;
   }

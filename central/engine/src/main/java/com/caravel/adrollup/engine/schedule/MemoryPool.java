@@ -45,6 +45,20 @@ public final class MemoryPool {
         .whenComplete((_, _) -> releaseAndGrant(bytes, priority));
   }
 
+  /**
+   * Reserves memory that only saves time, unless a pass is waiting or less than half of the budget
+   * would be left. The caller returns it with {@link #releaseBytes}.
+   */
+  public synchronized boolean tryReserve(long bytes) {
+    boolean fits = waitingRequests.isEmpty() && reservedBytes + bytes <= budgetBytes / 2;
+    reservedBytes += fits ? bytes : 0;
+    return fits;
+  }
+
+  public void releaseBytes(long bytes) {
+    releaseAndGrant(bytes, Priority.NORMAL);
+  }
+
   public synchronized long getReservedBytes() {
     return reservedBytes;
   }

@@ -8,24 +8,33 @@ import java.util.SequencedSet;
 /**
  * Bounds the memory that queries allocate outside their passes: plans, tables indexed by dictionary
  * code, and result rows. Its size is unknown in advance, so unlike in a {@link MemoryPool} nothing
- * waits: a query does without an optional table, and is refused if it cannot get required memory.
- * Thread-safe.
+ * waits: a query does without optional memory, and fails if it cannot get required memory. Its
+ * coordinator then tries again. Thread-safe.
  */
 public final class MemoryQuota {
+  /** The code of a failure to get memory that other queries hold. */
+  public static final String EXHAUSTED = "query_memory_exhausted";
+
   /** Admission bounds the number of queries, so each may always have this much. */
   private static final long GUARANTEED_BYTES = 1 << 20;
+
+  /** A query of at most this share of the capacity may use all free memory, like the oldest. */
+  private static final int SMALL_QUERY_DIVISOR = 32;
+
+  /** Optional results leave this share of the capacity to required memory. */
+  private static final int REQUIRED_SHARE_DIVISOR = 4;
 
   private final long capacityBytes;
   private final long maxAccountBytes;
 
-  /** The queries above the guaranteed size, in the order in which they passed it. */
+  /** The queries above the guaranteed size that may grow, in the order of their passing it. */
   private final SequencedSet<QueryTotal> largeQueries = new LinkedHashSet<>();
 
   private long reservedBytes;
 
   /**
-   * Creates a quota. So that one query finishes, the oldest large one may exceed {@code
-   * capacityBytes} with required memory, until all together have {@code maxAccountBytes}.
+   * Creates a quota of {@code maxAccountBytes}. So that the oldest large query finishes, the other
+   * large ones share {@code capacityBytes} of it.
    */
   public MemoryQuota(long capacityBytes, long maxAccountBytes) {
     this.capacityBytes = capacityBytes;
@@ -54,6 +63,7 @@ public final class MemoryQuota {
   /** The sum of one query's accounts, which must not be refused in favor of each other. */
   private static final class QueryTotal {
     long byteCount;
+    boolean isFixed;
   }
 
   /** The reservations of one plan or execution, which are released together. */
@@ -81,6 +91,25 @@ public final class MemoryQuota {
           addBytes(byteCount);
         }
         return fits;
+      }
+    }
+
+    /** Reserves memory for a result that saves a later scan, unless too little would be left. */
+    public boolean tryReserveResult(long byteCount) {
+      synchronized (MemoryQuota.this) {
+        boolean fits = isAvailable(byteCount + capacityBytes / REQUIRED_SHARE_DIVISOR);
+        if (fits) {
+          addBytes(byteCount);
+        }
+        return fits;
+      }
+    }
+
+    /** Declares that the query reserves no more, so that a running one can be the oldest. */
+    public void markFixed() {
+      synchronized (MemoryQuota.this) {
+        query.isFixed = true;
+        largeQueries.remove(query);
       }
     }
 
@@ -112,14 +141,21 @@ public final class MemoryQuota {
       if (query.byteCount + byteCount > maxAccountBytes) {
         throw createExceededError(maxAccountBytes);
       }
-      boolean isOldest = largeQueries.isEmpty() || largeQueries.getFirst().equals(query);
-      if (reservedBytes + byteCount > (isOldest ? maxAccountBytes : capacityBytes)) {
+      if (!isAvailable(byteCount)) {
         throw ServiceException.overloaded(
-            "query_memory_exhausted",
+            EXHAUSTED,
             "Other queries hold the memory for plans and results (capacityBytes=%d)."
                 .formatted(capacityBytes),
             1000);
       }
+    }
+
+    private boolean isAvailable(long byteCount) {
+      QueryTotal oldest = largeQueries.isEmpty() ? query : largeQueries.getFirst();
+      return reservedBytes + byteCount <= maxAccountBytes
+          && (oldest.equals(query)
+              || query.byteCount + byteCount <= capacityBytes / SMALL_QUERY_DIVISOR
+              || reservedBytes - oldest.byteCount + byteCount <= capacityBytes);
     }
 
     private void addBytes(long byteCount) {
@@ -128,7 +164,7 @@ public final class MemoryQuota {
         accountBytes += byteCount;
         reservedBytes += byteCount;
         query.byteCount += byteCount;
-        if (query.byteCount > GUARANTEED_BYTES) {
+        if (query.byteCount > GUARANTEED_BYTES && !query.isFixed) {
           largeQueries.add(query);
         } else {
           largeQueries.remove(query);

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.query.coordinator;
 
 import com.caravel.adrollup.engine.gather.MergeProgress;
+import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -33,6 +34,11 @@ final class RunningQuery<T> {
   /** Later attempts wait for a silent node, so that a slow cluster still answers. */
   private static final int MAX_HEDGED_ATTEMPTS = 2;
 
+  /** A report that lacked memory starts again after this time, and then after twice the last. */
+  private static final long MEMORY_RETRY_DELAY_MS = 100;
+
+  private static final int MAX_MEMORY_RETRY_COUNT = 5;
+
   private static final long STALL_CHECK_INTERVAL_MS = 100;
   private static final long MIN_SILENCE_MS = 500;
 
@@ -54,6 +60,7 @@ final class RunningQuery<T> {
   private SessionOptions options;
   private @Nullable ClusterSession session;
   private long topologyVersion;
+  private int memoryRetryCount;
   private Timer timeoutTimer = () -> {};
   private Timer stallTimer = () -> {};
 
@@ -215,9 +222,25 @@ final class RunningQuery<T> {
         && !result.isDone()) {
       closeSession();
       startAttempt(attemptNumber + 1);
+    } else if (canWaitForMemory(cause)) {
+      closeSession();
+      stallTimer =
+          environment
+              .loop()
+              .schedule(
+                  MEMORY_RETRY_DELAY_MS << memoryRetryCount++, () -> startAttempt(attemptNumber));
     } else {
       failQuery(AdmissionErrors.translateFailure(cause));
     }
+  }
+
+  /** A waiting report holds no memory on any node, so reports cannot deadlock. */
+  private boolean canWaitForMemory(Throwable cause) {
+    return kind == QueryKind.REPORT
+        && SessionErrors.hasCode(cause, MemoryQuota.EXHAUSTED)
+        && memoryRetryCount < MAX_MEMORY_RETRY_COUNT
+        && getElapsedMs() < options.timeoutMs() / 3
+        && !result.isDone();
   }
 
   private void closeSession() {

@@ -140,6 +140,7 @@ public final class ChunkStore {
                 memory.close();
                 throw new CompletionException(Futures.unwrap(failure));
               }
+              memory.markFixed();
               List<ByteBuffer> encoded = List.copyOf(chunksByIndex.values());
               outputsById.put(outputId, new Output(encoded, memory, scheduleExpiry(outputId)));
               cancellation.addListener(() -> removeOutput(outputId));

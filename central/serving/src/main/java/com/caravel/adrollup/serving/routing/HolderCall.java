@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.routing;
 
+import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -36,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class HolderCall {
   private static final String MEMORY_EXCEEDED = "query_memory_exceeded";
-  private static final long MEMORY_RETRY_DELAY_MS = 200;
+  private static final long MIN_RETRY_DELAY_MS = 25;
+  private static final long MAX_RETRY_DELAY_MS = 200;
   private static final int MAX_MEMORY_RETRY_COUNT = 25;
 
   private final ReportRoute route;
@@ -195,10 +197,12 @@ final class HolderCall {
     if (!remainingNodes.isEmpty()) {
       route.session().recordFailover();
       startAttempt();
-    } else if (overload != null && canWaitForMemory()) {
+    } else if (overload != null && canRetryAfter(overload)) {
       overload = null;
       remainingNodes.addAll(nodeNames);
-      environment.loop().schedule(MEMORY_RETRY_DELAY_MS, this::retryScan);
+      environment
+          .loop()
+          .schedule(Math.min(MAX_RETRY_DELAY_MS, MIN_RETRY_DELAY_MS * retryCount), this::retryScan);
     } else if (overload != null) {
       failReport(overload);
     } else if (unconfirmedDays.isEmpty()) {
@@ -208,9 +212,11 @@ final class HolderCall {
     }
   }
 
-  /** A refusal would discard the earlier passes of an exchange, and others soon free memory. */
-  private boolean canWaitForMemory() {
-    return round.request().parameters().priorCostMs() > 0 && retryCount++ < MAX_MEMORY_RETRY_COUNT;
+  /** Other scans soon free memory, and a refusal would discard an exchange's earlier passes. */
+  private boolean canRetryAfter(ServiceException error) {
+    return (error.getCode().equals(MemoryQuota.EXHAUSTED)
+            || round.request().parameters().priorCostMs() > 0)
+        && retryCount++ < MAX_MEMORY_RETRY_COUNT;
   }
 
   private void retryScan() {

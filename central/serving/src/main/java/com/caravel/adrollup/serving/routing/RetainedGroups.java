@@ -119,6 +119,7 @@ final class RetainedGroups {
       memory.close();
       return Optional.empty();
     }
+    memory.markFixed();
     Entry entry =
         new Entry(
             LocalSource.describeGroups(groups), selection.adaptQuery(key.query).getRequiredSums());

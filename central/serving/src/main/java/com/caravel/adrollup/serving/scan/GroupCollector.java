@@ -24,7 +24,7 @@ final class GroupCollector {
   private static final int MAX_BATCH_SIZE = 1 << 16;
 
   private final ScanPlan plan;
-  private final MemoryQuota.Account memory;
+  private final MemoryQuota.Account keptMemory;
   private final CompiledCondition[] conditions;
   private final SumColumns.MetricReader[] conditionReaders;
   private final SumColumns.MetricReader[] nonZeroReaders;
@@ -32,14 +32,18 @@ final class GroupCollector {
   private GroupRows kept;
   private long acceptedCount;
   private long reservedCount;
+
+  /** Whether the groups are too many to keep. */
+  private boolean onlyCounts;
+
   private volatile Cutoff cutoff = Cutoff.NONE;
 
   /** The strictest cutoff that complete groups have not yet justified. */
   private Cutoff guess = Cutoff.NONE;
 
-  GroupCollector(ScanPlan plan, MemoryQuota.Account memory) {
+  GroupCollector(ScanPlan plan, MemoryQuota.Account keptMemory) {
     this.plan = plan;
-    this.memory = memory;
+    this.keptMemory = keptMemory;
     kept = new GroupRows(plan);
     List<MetricCondition> having =
         plan.query.having().stream()
@@ -111,12 +115,12 @@ final class GroupCollector {
     PartialResult unmatched = mergeUnmatchedRows();
     if (plan.isTopN()) {
       keepLeadingGroups();
-    } else if (acceptedCount + unmatched.getRowCount() > selection.maxRowCount()) {
+    } else if (onlyCounts || acceptedCount + unmatched.getRowCount() > selection.maxRowCount()) {
       checkOverflowIsAllowed();
       return PartialResult.createEmpty(query)
           .withOmittedGroupCount(acceptedCount + unmatched.getRowCount());
     }
-    PartialResult groups = kept.materializeValues(memory::reserve);
+    PartialResult groups = kept.materializeValues(keptMemory::reserve);
     if (unmatched.getRowCount() > 0) {
       groups = ResultMerger.mergeResults(List.of(groups, unmatched));
     } else if (plan.isTopN()) {
@@ -163,22 +167,34 @@ final class GroupCollector {
     }
     boolean wasShort = acceptedCount <= plan.query.limit();
     acceptedCount += accepted.size();
-    if (!plan.isTopN() && acceptedCount > plan.selection.maxRowCount()) {
+    if (onlyCounts
+        || (!plan.isTopN() && acceptedCount > plan.selection.maxRowCount())
+        || !reserveGroups(kept.size() + accepted.size())) {
       checkOverflowIsAllowed();
+      onlyCounts = true;
+      kept = new GroupRows(plan);
+      keptMemory.close();
       return;
     }
     kept.addRows(accepted);
-    if (kept.size() > reservedCount) {
-      // Growing, sorting and materializing the groups copies them.
-      long bytesPerGroup = 3L * Long.BYTES * (plan.layout.stride + plan.keys.columns.length);
-      memory.reserve((kept.size() - reservedCount) * bytesPerGroup);
-      reservedCount = kept.size();
-    }
     if (plan.isTopN()
         && kept.size()
             > plan.query.limit() + (wasShort ? 0L : Math.max(batchSize, plan.query.limit()))) {
       keepLeadingGroups();
     }
+  }
+
+  /** Returns false if the groups are optional, and there is no memory for them. */
+  private boolean reserveGroups(int groupCount) {
+    // Growing, sorting and materializing the groups copies them.
+    long bytesPerGroup = 3L * Long.BYTES * (plan.layout.stride + plan.keys.columns.length);
+    long byteCount = Math.max(0, groupCount - reservedCount) * bytesPerGroup;
+    reservedCount = Math.max(reservedCount, groupCount);
+    if (plan.input.isOptional() && !plan.isTopN()) {
+      return keptMemory.tryReserveResult(byteCount);
+    }
+    keptMemory.reserve(byteCount);
+    return true;
   }
 
   /** Sorts the groups, and keeps one more than the limit. */

@@ -5,9 +5,12 @@ import com.caravel.adrollup.engine.aggregate.Tuning;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.schedule.CostModel;
 import com.caravel.adrollup.engine.schedule.Job;
+import com.caravel.adrollup.engine.schedule.MemoryPool;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.ObjectPool;
 import com.caravel.adrollup.serving.dictionary.UnionCache;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -20,7 +23,10 @@ final class ScanContext {
   final UnionCache unions;
 
   private final ObjectPool<LeafScanner> scanners;
+  private final MemoryPool passMemory;
   private ScanStats stats = ScanStats.NONE;
+  private long passBytes;
+  private final List<MemoryQuota.Account> accounts = new ArrayList<>();
 
   ScanContext(
       Job job,
@@ -34,6 +40,29 @@ final class ScanContext {
     this.scanners = scanners;
     tuning = resources.getTuning();
     memory = resources.openAccount();
+    passMemory = resources.getPassMemory();
+  }
+
+  /** Opens an account that can be closed before this call ends. */
+  synchronized MemoryQuota.Account openAccount() {
+    accounts.add(memory.openSibling());
+    return accounts.getLast();
+  }
+
+  /** Reserves memory for larger tables of groups, from the budget of the shards' hash tables. */
+  synchronized boolean tryReserveTables(long byteCount) {
+    boolean fits = passMemory.tryReserve(byteCount);
+    passBytes += fits ? byteCount : 0;
+    return fits;
+  }
+
+  /** Releases all reservations. No task may be running. */
+  void releaseMemory() {
+    memory.close();
+    accounts.forEach(MemoryQuota.Account::close);
+    if (passBytes > 0) {
+      passMemory.releaseBytes(passBytes);
+    }
   }
 
   /** Lends a scanner to {@code action}, and counts what it reads. */

@@ -10,14 +10,30 @@ import java.util.List;
  *
  * @param query has the shape of {@code selection}
  * @param allowsIcebergs lets the scan read only the heavy keys, so that its sums are lower bounds
+ * @param isOptional lets the scan only count its groups if memory is short
  */
 record ScanInput(
     ReportQuery query,
     GroupSelection selection,
     List<TableRead> reads,
     List<PartialResult> deltas,
-    boolean allowsIcebergs) {
+    boolean allowsIcebergs,
+    boolean isOptional) {
+  ScanInput(
+      ReportQuery query,
+      GroupSelection selection,
+      List<TableRead> reads,
+      List<PartialResult> deltas,
+      boolean allowsIcebergs) {
+    this(query, selection, reads, deltas, allowsIcebergs, false);
+  }
+
+  /** Returns a scan of more groups than this one needs, as far as there is memory for them. */
+  ScanInput widenSelection(ReportQuery newQuery, GroupSelection newSelection) {
+    return new ScanInput(newQuery, newSelection, reads, deltas, allowsIcebergs, true);
+  }
+
   ScanInput withSelection(ReportQuery newQuery, GroupSelection newSelection) {
-    return new ScanInput(newQuery, newSelection, reads, deltas, allowsIcebergs);
+    return new ScanInput(newQuery, newSelection, reads, deltas, allowsIcebergs, isOptional);
   }
 }

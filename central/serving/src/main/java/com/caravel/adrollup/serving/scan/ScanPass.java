@@ -73,7 +73,7 @@ final class ScanPass {
     this.guesser = guesser;
     this.points = points;
     tuning = context.tuning;
-    collector = new GroupCollector(plan, context.memory);
+    collector = new GroupCollector(plan, context.openAccount());
     lister = new LeafLister(plan, context, collector, points);
   }
 
@@ -262,7 +262,7 @@ final class ScanPass {
             * (LongIndex.BYTES_PER_KEY + Long.BYTES * table.stride);
     if (groupCount <= tuning.localGroupCount()) {
       context.memory.reserve(byteCount);
-    } else if (!context.memory.tryReserve(byteCount)) {
+    } else if (!context.tryReserveTables(byteCount)) {
       return false;
     }
     table.reservedGroupCount = newCount;

@@ -114,7 +114,7 @@ record SearchScanner(
     if (!window.equals(created)) {
       return readWindow(input, window);
     }
-    return Futures.invokeSafely(() -> engine.runScan(input.withSelection(query, selection), job))
+    return Futures.invokeSafely(() -> engine.runScan(input.widenSelection(query, selection), job))
         .thenCompose(
             groups -> {
               search.fillWindow(window, groups);
@@ -123,6 +123,7 @@ record SearchScanner(
                     window.selectGroups(input, groups, groups.getStats()));
               }
               return countsAllGroups(input)
+                      && groups.getOmittedGroupCount() > input.selection().maxRowCount()
                   ? CompletableFuture.completedFuture(
                       groups.withSums(input.query().getRequiredSums(), groups::getSums))
                   : engine.runScan(input, job);

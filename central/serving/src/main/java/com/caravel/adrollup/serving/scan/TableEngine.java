@@ -153,7 +153,7 @@ public final class TableEngine implements TableScanner {
                                               .withProfile(plan.profile)),
                               context.getStats()));
             })
-        .whenComplete((_, _) -> context.memory.close());
+        .whenComplete((_, _) -> context.releaseMemory());
   }
 
   /** A report without keys has a row of zeros if no event matches, unless having removes it. */
