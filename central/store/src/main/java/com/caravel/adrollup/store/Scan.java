@@ -170,7 +170,8 @@ public interface Scan {
 
   /**
    * Reads the tuple codes of a group that has a requested dimension. A rollup row has some tuple
-   * with the row's values of the requested dimensions; the tuple's other values are meaningless.
+   * with the row's values of the requested dimensions; the tuple's other values are meaningless. If
+   * the advertiser is the only requested dimension, there may be none: see {@link #getAdvertiser}.
    */
   void readTupleCodes(
       ReadBuffers buffers, DimensionGroup group, int startRow, int rowCount, int[] target);

@@ -215,6 +215,10 @@ final class StoreModel {
     }
     StoreDictionary dictionary = scan.getDictionary();
     int[] codes = new int[timesMs.length];
+    if (request.dimensions().equals(Set.of(Dimension.ADVERTISER))) {
+      keys.forEach(key -> key.add(scan.getAdvertiser()));
+      return keys;
+    }
     for (Dimension dimension : request.dimensions()) {
       scan.readTupleCodes(buffers, dimension.getGroup(), startRow, codes.length, codes);
       dictionary.projectCodes(dimension, codes, codes.length, codes);

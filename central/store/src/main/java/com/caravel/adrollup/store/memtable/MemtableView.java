@@ -12,12 +12,14 @@ import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.store.row.KeySorter;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowRun;
+import com.caravel.adrollup.store.row.SectionSums;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.row.SortedRows;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +109,12 @@ public final class MemtableView {
         }
       }
     }
+  }
+
+  /** Returns the sums of the rows in [fromMs, toMs), unless one of them exceeds 64 bits. */
+  public Optional<SectionSums> sumSections(long fromMs, long toMs) {
+    int amountCount = Measure.BUILT_IN_AMOUNT_COUNT + layout.declaredColumns().amountCount();
+    return new SectionSummer(chunks, amountCount, fromMs, toMs).sumRuns(sections);
   }
 
   private SectionRollupCache.Section describeSection(int sectionId) {

@@ -47,6 +47,7 @@ final class ScanPlanner {
   private final Function<StoreDictionary, Optional<Translation>> translations;
   private final ReadBuffers buffers = new ReadBuffers();
   private final List<Scan> scans = new ArrayList<>();
+  private final AdvertiserTotals totals;
 
   /** Plans one day's rollup files and cubes. */
   private record DayPlanners(CellCover cover, CubePlanner cubes) {}
@@ -55,6 +56,7 @@ final class ScanPlanner {
     translations = translator.prepareRequest(request);
     this.retention = retention;
     this.request = request;
+    totals = new AdvertiserTotals(request, buffers);
     mayReadSums = request.detail() != ScanRequest.Detail.EVENTS;
     declaredDimensions = request.listDeclaredDimensions();
     readsDeclaredDimensions = !declaredDimensions.isEmpty();
@@ -80,7 +82,12 @@ final class ScanPlanner {
     view.version()
         .getDays(request.fromMs(), request.toMs())
         .forEach((dayStartMs, partitions) -> planner.addDay(dayStartMs, partitions, isSelected));
-    memtables.forEach(memtable -> memtable.planScans(request, planner.scans));
+    for (MemtableView memtable : memtables) {
+      if (!planner.totals.tryAddMemtable(memtable)) {
+        memtable.planScans(request, planner.scans);
+      }
+    }
+    planner.totals.planScans(planner.scans);
     // A memtable keeps a purged advertiser's rows and retractions until it is flushed.
     planner.scans.removeIf(scan -> planner.retention.isPurged(scan.getAdvertiser()));
     planner.scans.replaceAll(planner::translateScan);
@@ -142,7 +149,7 @@ final class ScanPlanner {
           && (partition.hasExpired()
               || partition.segments().stream()
                   .anyMatch(segment -> segment.overlapsRange(request.fromMs(), request.toMs())))) {
-        addPartition(partition, day);
+        totals.addPartition(partition).ifPresent(rest -> addPartition(rest, day));
       }
     }
   }
