@@ -10,12 +10,12 @@ import com.caravel.adrollup.testing.history.record.Response;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,7 @@ public final class HistoryChecker {
   private final OperationChecker operations = new OperationChecker(findings);
   private final OutageChecker zoneOutages = new OutageChecker(findings);
   private final WatermarkIndex watermarks = new WatermarkIndex();
-  private final Map<Integer, RowChecker.CachedBounds> boundsByBlockId = new HashMap<>();
+  private final Map<Integer, RowChecker.CachedBounds> boundsByBlockId = new ConcurrentHashMap<>();
   private final Set<Long> columnarWriteIds = new HashSet<>();
   private HistoryEntry.@Nullable Header header;
   private List<String> finalReplicas = List.of();
@@ -81,6 +81,11 @@ public final class HistoryChecker {
         checkRead("SQL statements", sql.read());
         findings.addCount(Mechanism.SQL_QUERY, sql.read().response().isSuccessful() ? 1 : 0);
       }
+      case HistoryEntry.WireRead sql -> {
+        checkRead("SQL statements through the PostgreSQL protocol", sql.read());
+        findings.addCount(Mechanism.WIRE_QUERY, sql.read().response().isSuccessful() ? 1 : 0);
+      }
+      case HistoryEntry.Membership membership -> zoneOutages.addMembership(membership);
       case HistoryEntry.Operation operation -> checkOperation(operation);
       case HistoryEntry.Outage outage -> zoneOutages.addOutage(outage);
       case HistoryEntry.Statement statement ->

@@ -31,12 +31,27 @@ final class OutageChecker {
   private final Map<String, List<Long>> answerTimesByNode = new TreeMap<>();
   private final Map<String, List<Long>> currentAnswerTimesByNode = new HashMap<>();
 
+  private final Map<String, Long> joinTimesByNode = new HashMap<>();
+  private final Map<String, Long> leaveTimesByNode = new HashMap<>();
+
   OutageChecker(Findings findings) {
     this.findings = findings;
   }
 
   void addOutage(Outage outage) {
     outages.add(outage);
+  }
+
+  /** A node must answer from the first membership that has it to the first later one without it. */
+  void addMembership(HistoryEntry.Membership membership) {
+    long joinTimeMs = joinTimesByNode.isEmpty() ? 0 : membership.timeMs();
+    for (String node : membership.nodes()) {
+      joinTimesByNode.putIfAbsent(node, joinTimeMs);
+      answerTimesByNode.putIfAbsent(node, new ArrayList<>());
+    }
+    joinTimesByNode.keySet().stream()
+        .filter(node -> !membership.nodes().contains(node))
+        .forEach(node -> leaveTimesByNode.putIfAbsent(node, membership.timeMs()));
   }
 
   void addOperation(Operation operation) {
@@ -75,7 +90,13 @@ final class OutageChecker {
             .mapToLong(
                 node ->
                     findLongestPause(
-                        outage.fromMs(), outage.toMs(), timesByNode.getOrDefault(node, List.of())))
+                        Math.clamp(
+                            joinTimesByNode.getOrDefault(node, 0L), outage.fromMs(), outage.toMs()),
+                        Math.clamp(
+                            leaveTimesByNode.getOrDefault(node, Long.MAX_VALUE),
+                            outage.fromMs(),
+                            outage.toMs()),
+                        timesByNode.getOrDefault(node, List.of())))
             .max()
             .orElse(outage.toMs() - outage.fromMs());
     checkPause(outage, subject, pauseMs, MAX_REPORT_PAUSE_MS);

@@ -12,12 +12,14 @@ final class RankingChecker {
   private final Answer answer;
   private final Ranking ranking;
   private final Findings findings;
+  private final List<Map.Entry<String, Sums>> actual;
   private final Comparator<Map.Entry<String, Sums>> order;
 
   RankingChecker(Answer answer, Ranking ranking, Findings findings) {
     this.answer = answer;
     this.ranking = ranking;
     this.findings = findings;
+    this.actual = List.copyOf(answer.rows().entrySet());
     boolean startsWithInteger = answer.read().query().grouping().startsWithInteger();
     // A null ratio is NaN, which sorts last with either sign.
     order =
@@ -29,12 +31,11 @@ final class RankingChecker {
 
   /** Checks the answer against knownRows, the groups whose sums the history determines. */
   void checkRanking(Map<String, Sums> knownRows) {
-    List<Map.Entry<String, Sums>> actual = List.copyOf(answer.rows().entrySet());
+
     // Groups after the last row of a full answer cannot matter, and there can be millions.
     Stream<Map.Entry<String, Sums>> omitted =
         knownRows.entrySet().parallelStream()
-            .filter(
-                row -> actual.size() < ranking.limit() || order.compare(row, actual.getLast()) < 0)
+            .filter(this::ranksBeforeEnd)
             .filter(row -> !answer.rows().containsKey(row.getKey()));
     List<Map.Entry<String, Sums>> expected =
         Stream.concat(omitted, actual.stream())
@@ -57,6 +58,11 @@ final class RankingChecker {
     findings.addCount(
         "top-N reports checked " + (answer.read().isolated() ? "at the end" : "during the load"),
         1);
+  }
+
+  /** Returns whether the answer has room for row, or a last row that ranks after it. */
+  boolean ranksBeforeEnd(Map.Entry<String, Sums> row) {
+    return actual.size() < ranking.limit() || order.compare(row, actual.getLast()) < 0;
   }
 
   private double computeMetric(Sums sums) {

@@ -1,9 +1,9 @@
 package com.caravel.adrollup.testing.history.check;
 
 import com.caravel.adrollup.testing.history.check.Findings.Violation;
-import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.LogPosition;
 import com.caravel.adrollup.testing.history.record.Query;
+import com.caravel.adrollup.testing.history.record.Ranking;
 import com.caravel.adrollup.testing.history.record.Variant;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -55,45 +55,68 @@ final class RowChecker {
     }
   }
 
+  private record BlockRow(String key, List<SliceHistory> slices, Bounds bounds) {}
+
   private final Answer answer;
   private final Map<String, Long> watermarksAtRequest;
   private final Findings findings;
+  private final @Nullable RankingChecker ranking;
 
   RowChecker(Answer answer, Map<String, Long> watermarksAtRequest, Findings findings) {
     this.watermarksAtRequest = watermarksAtRequest;
     this.answer = answer;
     this.findings = findings;
+    Ranking requested = answer.read().query().ranking();
+    this.ranking = requested == null ? null : new RankingChecker(answer, requested, findings);
   }
 
+  /** Checks the answer. cacheByBlockId must be thread-safe. */
   void checkRows(WriteIndex writes, Map<Integer, CachedBounds> cacheByBlockId) {
     Query query = answer.read().query();
     Map<String, Sums> remainingRows = new HashMap<>(answer.rows());
     Map<String, Sums> omittedRows = new HashMap<>();
-    for (List<SliceHistory> slices : writes.selectBlocks(query)) {
-      Block block = slices.getFirst().block;
-      String key = Integer.toString(block.id());
+    List<BlockRow> blockRows =
+        writes.selectBlocks(query).parallelStream()
+            .map(slices -> createBlockRow(slices, cacheByBlockId))
+            .filter(Objects::nonNull)
+            .toList();
+    for (BlockRow blockRow : blockRows) {
+      String key = blockRow.key;
       Sums row = remainingRows.remove(key);
       if (Sums.ZERO.equals(row)) {
         reportRow(Violation.EXCESS_EVENTS, key, "the row has no events");
       }
-      Bounds bounds =
-          findBounds(
-              slices, cacheByBlockId.computeIfAbsent(block.id(), _ -> new CachedBounds(slices)));
-      if (row != null || query.ranking() == null) {
+      Bounds bounds = blockRow.bounds;
+      if (row != null || ranking == null) {
         checkRow(key, Objects.requireNonNullElse(row, Sums.ZERO), bounds);
-        countRequiredRow(slices, bounds);
+        countRequiredRow(blockRow.slices, bounds);
       } else {
-        Sums exactRow = bounds.findExactRow();
-        if (exactRow != null && exactRow.getEventCount() > 0) {
-          omittedRows.put(key, exactRow);
-        }
+        omittedRows.put(key, Objects.requireNonNull(bounds.findExactRow()));
       }
     }
-    if (query.ranking() != null) {
-      new RankingChecker(answer, query.ranking(), findings).checkRanking(omittedRows);
+    if (ranking != null) {
+      ranking.checkRanking(omittedRows);
     }
     remainingRows.forEach(
         (key, row) -> reportRow(Violation.EXCESS_EVENTS, key, "no such event was sent: " + row));
+  }
+
+  /** Returns null if a top-N report omits the block's row, and that is no violation. */
+  private @Nullable BlockRow createBlockRow(
+      List<SliceHistory> slices, Map<Integer, CachedBounds> cacheByBlockId) {
+    int blockId = slices.getFirst().block.id();
+    String key = Integer.toString(blockId);
+    Bounds bounds =
+        findBounds(slices, cacheByBlockId.computeIfAbsent(blockId, _ -> new CachedBounds(slices)));
+    if (ranking != null && !answer.rows().containsKey(key)) {
+      Sums exactRow = bounds.findExactRow();
+      if (exactRow == null
+          || exactRow.getEventCount() == 0
+          || !ranking.ranksBeforeEnd(Map.entry(key, exactRow))) {
+        return null;
+      }
+    }
+    return new BlockRow(key, slices, bounds);
   }
 
   private Bounds findBounds(List<SliceHistory> slices, CachedBounds cache) {
@@ -105,7 +128,7 @@ final class RowChecker {
             && query.selectsTime(slices.getLast().getTimeMs());
     int sentCount = 0;
     for (SliceHistory.Attempt attempt : cache.attempts) {
-      boolean isSent = attempt.sentTimeMs <= answer.read().response().timeMs();
+      boolean isSent = attempt.mayBeSentBy(answer.read().response().timeMs());
       boolean isAcknowledged = attempt.acknowledgedTimeMs != Long.MAX_VALUE;
       sentCount += isSent ? 1 : 0;
       isCacheable &= isRequired.test(attempt) == (isSent && isAcknowledged);
@@ -123,7 +146,7 @@ final class RowChecker {
   private boolean isInPosition(SliceHistory.Attempt attempt) {
     LogPosition position = answer.read().query().position();
     return position != null
-        && (attempt.acknowledgedTimeMs < position.acknowledgedBeforeMs()
+        && (attempt.isAcknowledgedBefore(position.acknowledgedBeforeMs())
             || position.writeIds().contains(attempt.writeId));
   }
 

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.testing.history.check;
 
 import com.caravel.adrollup.testing.history.record.Block;
+import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.Variant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,6 +31,20 @@ final class SliceHistory {
       this.site = site;
       this.sentTimeMs = sentTimeMs;
       this.eventCount = eventCount;
+    }
+
+    /** Returns whether the request may have been sent by timeMs of the reading client's clock. */
+    boolean mayBeSentBy(long timeMs) {
+      return sentTimeMs - getReaderOffsetMs() <= timeMs;
+    }
+
+    /** Returns whether the request was acknowledged before timeMs of the reading client's clock. */
+    boolean isAcknowledgedBefore(long timeMs) {
+      return acknowledgedTimeMs < timeMs - getReaderOffsetMs();
+    }
+
+    private long getReaderOffsetMs() {
+      return writeId < HistoryEntry.Write.IDS_PER_WRITER ? 0 : maxClockOffsetMs;
     }
 
     boolean precedesWatermark(Map<String, Long> watermarksBySite) {
@@ -139,7 +154,7 @@ final class SliceHistory {
   private Set<Variant> findPossibleWinners(List<Copy> required, long answerTimeMs) {
     Set<Variant> variants = EnumSet.noneOf(Variant.class);
     for (Copy copy : copies) {
-      if (copy.attempt.sentTimeMs <= answerTimeMs
+      if (copy.attempt.mayBeSentBy(answerTimeMs)
           && required.stream().noneMatch(other -> other.displaces(copy))) {
         variants.add(copy.variant);
       }

@@ -36,7 +36,7 @@ public final class WriteIndex {
 
   public static WriteIndex readHistory(Path historyPath) throws IOException {
     WriteIndex index = new WriteIndex();
-    HistoryFile.readEntries(historyPath, index::addEntry);
+    HistoryFile.readWrites(historyPath, index::addEntry);
     for (List<SliceHistory> slices : index.getBlocks()) {
       index
           .blocksByAdvertiser

@@ -28,6 +28,8 @@ import java.util.Map;
   @JsonSubTypes.Type(value = HistoryEntry.Operation.class, name = "operation"),
   @JsonSubTypes.Type(value = HistoryEntry.Outage.class, name = "outage"),
   @JsonSubTypes.Type(value = HistoryEntry.SqlRead.class, name = "sql_read"),
+  @JsonSubTypes.Type(value = HistoryEntry.WireRead.class, name = "wire_read"),
+  @JsonSubTypes.Type(value = HistoryEntry.Membership.class, name = "membership"),
   @JsonSubTypes.Type(value = HistoryEntry.Isolation.class, name = "isolation"),
   @JsonSubTypes.Type(value = HistoryEntry.End.class, name = "end"),
 })
@@ -41,7 +43,10 @@ public sealed interface HistoryEntry {
 
   /** An ingest request, which is on disk before it is sent. */
   record Write(long id, long timeMs, String site, String node, List<Part> parts, boolean columnar)
-      implements HistoryEntry {}
+      implements HistoryEntry {
+    /** Ids from this one on are those of further writers, which have their own clocks. */
+    public static final long IDS_PER_WRITER = 1L << 40;
+  }
 
   /** The outcome of the write with writeId. */
   record WriteResult(long writeId, Response response) implements HistoryEntry {}
@@ -101,6 +106,12 @@ public sealed interface HistoryEntry {
 
   /** An SQL statement, whose result the client has converted into the report of read. */
   record SqlRead(Read read) implements HistoryEntry {}
+
+  /** Like {@link SqlRead}, through the PostgreSQL protocol. */
+  record WireRead(Read read) implements HistoryEntry {}
+
+  /** The central nodes to which clients send requests from timeMs on. A split changes them. */
+  record Membership(long timeMs, List<String> nodes) implements HistoryEntry {}
 
   /**
    * A request that was sent to node at timeMs. A successful response has no body here.

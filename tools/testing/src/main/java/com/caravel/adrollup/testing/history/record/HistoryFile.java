@@ -5,14 +5,19 @@ import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** An append-only file with one {@link HistoryEntry} per line, as JSON. Thread-safe. */
 public final class HistoryFile implements Closeable {
+  private static final String WRITE_PREFIX = "{\"entry\":\"write";
+  private static final String HEADER_PREFIX = "{\"entry\":\"history_";
+
   private final RandomAccessFile file;
 
   /** Opens or creates path, and removes a last line that a crash left incomplete. */
@@ -31,9 +36,22 @@ public final class HistoryFile implements Closeable {
 
   /** Passes each entry of path to consumer, in order. */
   public static void readEntries(Path path, Consumer<HistoryEntry> consumer) throws IOException {
+    readEntries(path, _ -> true, consumer);
+  }
+
+  /** Like {@link #readEntries}, but parses only the headers, the writes and their results. */
+  public static void readWrites(Path path, Consumer<HistoryEntry> consumer) throws IOException {
+    readEntries(
+        path, line -> line.startsWith(WRITE_PREFIX) || line.startsWith(HEADER_PREFIX), consumer);
+  }
+
+  private static void readEntries(
+      Path path, Predicate<String> lineFilter, Consumer<HistoryEntry> consumer) throws IOException {
     try (BufferedReader reader = Files.newBufferedReader(path)) {
       for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-        consumer.accept(Json.MAPPER.readValue(line, HistoryEntry.class));
+        if (lineFilter.test(line)) {
+          consumer.accept(Json.MAPPER.readValue(line, HistoryEntry.class));
+        }
       }
     }
   }
@@ -48,6 +66,17 @@ public final class HistoryFile implements Closeable {
     }
     if (entry instanceof HistoryEntry.Write) {
       file.getFD().sync();
+    }
+  }
+
+  /** Appends the writes of the history at path, and their results. */
+  public synchronized void appendWrites(Path path) throws IOException {
+    try (BufferedReader reader = Files.newBufferedReader(path)) {
+      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+        if (line.startsWith(WRITE_PREFIX)) {
+          file.write((line + '\n').getBytes(StandardCharsets.UTF_8));
+        }
+      }
     }
   }
 

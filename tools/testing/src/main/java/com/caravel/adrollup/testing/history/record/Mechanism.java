@@ -21,6 +21,7 @@ public enum Mechanism {
   CONSTANT_DAY_REPORT("reports of constant days compared with the recount during the load"),
   DECLARED_REPORT("reports by a declared dimension compared with the recount during the load"),
   SQL_QUERY("SQL statements checked"),
+  WIRE_QUERY("SQL statements checked through the PostgreSQL protocol"),
   EXPORT("exports checked"),
   STATEMENT_ADJUSTMENT("adjustments in statements");
 

@@ -69,15 +69,14 @@ final class BillingClient {
     }
   }
 
-  /** Bills one hour after another through nodes, while isActive. */
-  void billHours(List<ClusterFile.Node> nodes, BooleanSupplier isActive)
-      throws IOException, InterruptedException {
+  /** Bills one hour after another through the nodes of zone, while isActive. */
+  void billHours(String zone, BooleanSupplier isActive) throws IOException, InterruptedException {
     // A refused request is repeated at the same node, which may still compute the statement.
     for (; isActive.getAsBoolean(); Thread.sleep(RETRY_INTERVAL)) {
       ChainEnd end = getChainEnd();
       if (System.currentTimeMillis() - end.confirmedTimeMs >= HOURLY_STATEMENT_INTERVAL.toMillis()
           && end.toMs < days.getStartMs(ClosedDays.DAY_COUNT - 3)) {
-        tryStatement(nodes.get((int) (end.toMs / HOUR_MS % nodes.size())), end, end.toMs + HOUR_MS);
+        tryStatement(cluster.getZoneNode(zone, end.toMs / HOUR_MS), end, end.toMs + HOUR_MS);
       }
     }
   }

@@ -3,40 +3,58 @@ package com.caravel.adrollup.testing.history.run;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.ShardState;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.config.NodeConfig;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A running cluster on other machines. The run is only its client: the operator injects the faults,
- * and pauses the replicas that the run names. Nodes may be replaced, but not added or removed.
+ * and pauses the replicas that the run names. Nodes may be replaced, and shards split.
  */
 final class DeployedCluster extends TargetCluster {
   private static final Duration TOKEN_LIFETIME = Duration.ofDays(7);
 
+  private static final Duration TOPOLOGY_MAX_AGE = Duration.ofMillis(500);
+
   private final HistoryFile history;
-  private final ClusterFile clusterFile;
+  private final ClusterFile.Tokens tokens;
+  private @Nullable ClusterFile clusterFile;
+  private long readTimeNanos;
 
   DeployedCluster(Path dataDirectory, HistoryFile history) {
     super(dataDirectory);
     this.history = history;
-    Topology topology = directory.readTopology();
-    clusterFile =
-        new ClusterFile(
-            topology.nodes().stream().map(node -> describeNode(topology, node)).toList(),
-            new ClusterFile.Tokens(
-                createToken(Scope.ADMIN), createToken(Scope.INGEST), createToken(Scope.BACKFILL)),
-            directory.getCaFile().toString());
+    tokens =
+        new ClusterFile.Tokens(
+            createToken(Scope.ADMIN), createToken(Scope.INGEST), createToken(Scope.BACKFILL));
   }
 
+  /** Lists the site nodes, and the central nodes of the shards that answer queries. */
   @Override
-  ClusterFile readClusterFile() {
+  synchronized ClusterFile readClusterFile() {
+    if (clusterFile == null || System.nanoTime() - readTimeNanos > TOPOLOGY_MAX_AGE.toNanos()) {
+      Topology topology = directory.readTopology();
+      List<ClusterFile.Node> nodes =
+          topology.nodes().stream()
+              .filter(
+                  node ->
+                      node.role() == NodeRole.SITE
+                          || topology.getShardOfNode(node.name()).state() == ShardState.ACTIVE)
+              .map(node -> describeNode(topology, node))
+              .toList();
+      clusterFile = new ClusterFile(nodes, tokens, directory.getCaFile().toString());
+      readTimeNanos = System.nanoTime();
+    }
     return clusterFile;
   }
 
@@ -78,7 +96,7 @@ final class DeployedCluster extends TargetCluster {
     return responding.equals(Set.copyOf(running));
   }
 
-  private static ClusterFile.Node describeNode(Topology topology, NodeSpec node) {
+  private ClusterFile.Node describeNode(Topology topology, NodeSpec node) {
     boolean central = node.role() == NodeRole.CENTRAL;
     return new ClusterFile.Node(
         node.name(),
@@ -87,9 +105,18 @@ final class DeployedCluster extends TargetCluster {
         central ? topology.getShardOfNode(node.name()).id() : null,
         node.zone().isEmpty() ? null : node.zone(),
         node.url(),
-        null,
+        findSqlUrl(node),
         null,
         "");
+  }
+
+  private @Nullable String findSqlUrl(NodeSpec node) {
+    String sqlBind = NodeConfig.read(directory.getNodeConfigFile(node.name())).sqlBind();
+    return sqlBind == null
+        ? null
+        : "postgresql://"
+            + URI.create(node.url()).getHost()
+            + sqlBind.substring(sqlBind.lastIndexOf(':'));
   }
 
   private String createToken(Scope scope) {

@@ -108,17 +108,12 @@ final class FinalReads {
     try {
       history.appendAction("read one replica of each shard", names.toString());
       history.appendEntry(new HistoryEntry.Isolation(names));
-      try (TaskGroup reads = new TaskGroup(MAX_CONCURRENT_READS)) {
+      try (TaskGroup reads = new TaskGroup(MAX_CONCURRENT_READS + 1)) {
+        reads.startTask(() -> readAllRevisions(running, revisedIdentities, minWatermarkMs));
         int queryCount = 0;
         for (Query query : listQueries(minWatermarkMs)) {
           ClusterFile.Node node = running.get(queryCount++ % running.size());
           reads.startTask(() -> readReport(node, query));
-        }
-        for (var identities :
-            revisedIdentities.stream()
-                .gather(Gatherers.windowFixed(IDENTITIES_PER_REQUEST))
-                .toList()) {
-          reads.startTask(() -> readRevisions(running, identities, minWatermarkMs));
         }
       }
       for (ClusterFile.Node node : running) {
@@ -129,6 +124,7 @@ final class FinalReads {
     }
     if (wasIsolated) {
       history.appendEntry(new HistoryEntry.ReplicaCount(names, storedEventCount));
+      history.appendAction("replicas were read", names.toString());
     }
     return wasIsolated;
   }
@@ -156,8 +152,27 @@ final class FinalReads {
         () -> client.readReport(node, query, true).isSuccessful());
   }
 
+  private void readAllRevisions(
+      List<ClusterFile.Node> nodes,
+      List<Map<String, Object>> revisedIdentities,
+      long minWatermarkMs)
+      throws IOException, InterruptedException {
+    try (TaskGroup reads = new TaskGroup(Math.max(MAX_CONCURRENT_READS, nodes.size() / 2))) {
+      for (var identities :
+          revisedIdentities.stream()
+              .gather(Gatherers.windowFixed(IDENTITIES_PER_REQUEST))
+              .toList()) {
+        ClusterFile.Node coordinator = nodes.get(random.nextInt(nodes.size()));
+        reads.startTask(() -> readRevisions(coordinator, nodes, identities, minWatermarkMs));
+      }
+    }
+  }
+
   private void readRevisions(
-      List<ClusterFile.Node> nodes, List<Map<String, Object>> identities, long minWatermarkMs)
+      ClusterFile.Node coordinator,
+      List<ClusterFile.Node> nodes,
+      List<Map<String, Object>> identities,
+      long minWatermarkMs)
       throws IOException, InterruptedException {
     ObjectNode request =
         Json.MAPPER
@@ -171,7 +186,7 @@ final class FinalReads {
     Polling.waitUntil(
         "the last page of revisions is read",
         () -> {
-          Response response = client.readRevisions(nodes, request.toString());
+          Response response = client.readRevisions(coordinator, nodes, request.toString());
           if (response.isSuccessful()) {
             request.set("cursor", response.parseBody().required("next_cursor"));
           }

@@ -15,12 +15,15 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
+import java.util.regex.Pattern;
 
 /** Records a history under load and faults, on a new local cluster or a deployed one. */
 public final class HistoryRun {
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(500);
   private static final int REPORT_CLIENT_COUNT = 4;
   private static final Duration CLIENT_INTERVAL = Duration.ofSeconds(1);
+
+  private static final Pattern COMMAND_ARGUMENT = Pattern.compile("\"[^\"]*\"|[^ ]+");
 
   private final RunOptions options;
   private final TargetCluster cluster;
@@ -45,7 +48,11 @@ public final class HistoryRun {
       HistoryRun run = new HistoryRun(options, history);
       try {
         run.startCluster();
-        run.runClients(historyPath);
+        if (options.writer > 0) {
+          WriterRun.recordWrites(options, run.cluster, history);
+        } else {
+          run.runClients(historyPath);
+        }
       } catch (IOException e) {
         history.appendAction("aborted", e.toString());
       } finally {
@@ -66,6 +73,10 @@ public final class HistoryRun {
         || options.queriesPerSecond < 1) {
       throw new IllegalArgumentException(
           "--event-rate, --max-final-event-rate and --query-rate must be at least 1");
+    }
+    if (options.writer < 0 || options.writer > (options.deployed ? WriterRun.MAX_WRITER : 0)) {
+      throw new IllegalArgumentException(
+          "--writer needs --deployed, and must be from 1 to " + WriterRun.MAX_WRITER);
     }
     if (options.deployed && !options.clusterArguments.isEmpty()) {
       throw new IllegalArgumentException("--deployed takes no options for 'adrollup local up'");
@@ -93,7 +104,8 @@ public final class HistoryRun {
     long maxLagMs = cluster.directory.readTopology().settings().getMillis(CommonSettings.MAX_LAG);
     history.appendEntry(
         new HistoryEntry.Header(cluster.listSites(), maxLagMs, options.maxClockOffset.toMillis()));
-    history.appendEntry(new HistoryEntry.Requirements(options.listRequiredMechanisms()));
+    history.appendEntry(
+        new HistoryEntry.Requirements(options.listRequiredMechanisms(cluster.hasSqlPorts())));
     history.appendAction(options.resume ? "resumed" : "started", "seed " + options.seed);
   }
 
@@ -122,7 +134,7 @@ public final class HistoryRun {
       if (options.zoneFaults && !hasZoneClients) {
         throw new IOException("--zone-faults needs a cluster with zones");
       }
-      Thread.sleep(Math.max(0, options.startTime.toEpochMilli() - System.currentTimeMillis()));
+      options.sleepUntilStart();
       history.appendAction("load started", "every node is ready");
       AtomicBoolean active = new AtomicBoolean(true);
       // The warehouse needs its cursor before the load, or it would learn nothing from the feed.
@@ -133,6 +145,9 @@ public final class HistoryRun {
         load.repeatTask(CLIENT_INTERVAL, active::get, warehouse::applyNextPage);
         load.repeatTask(CLIENT_INTERVAL, active::get, counters::sampleCounters);
         load.repeatTask(REPORT_INTERVAL, active::get, reads::readSqlReport);
+        if (cluster.hasSqlPorts()) {
+          load.repeatTask(REPORT_INTERVAL, active::get, reads::readWireReport);
+        }
         load.repeatTask(REPORT_INTERVAL, active::get, reads::readDeclaredDimension);
         if (options.hasClosedDays()) {
           var constantDays = new ConstantDayReads(cluster, client, days, seeds.nextLong());
@@ -162,6 +177,9 @@ public final class HistoryRun {
           active.set(false);
           history.appendAction("load ended", "unacknowledged events are sent again");
         }
+      }
+      for (Path writerHistory : options.writerHistories) {
+        WriterRun.importWrites(writerHistory, history);
       }
       // Acknowledged events are not sent again, because that would conceal their loss.
       writes.sendUntilAcknowledged(WriteIndex.readHistory(historyPath).findFinalParts());
@@ -241,7 +259,13 @@ public final class HistoryRun {
   private boolean tryCommand(String command) throws IOException, InterruptedException {
     history.appendAction("command started", command);
     try {
-      String output = cluster.runCommand(List.of(command.split(" ", -1)));
+      String output =
+          cluster.runCommand(
+              COMMAND_ARGUMENT
+                  .matcher(command)
+                  .results()
+                  .map(argument -> argument.group().replace("\"", ""))
+                  .toList());
       history.appendAction("command succeeded", command + "\n" + output.strip());
       return true;
     } catch (IOException e) {

@@ -73,6 +73,11 @@ final class ReadLoad {
     client.readSqlReport(drawNode(), createAdvertiserQuery());
   }
 
+  /** Reads the events around a watermark through the PostgreSQL protocol. */
+  void readWireReport() throws IOException {
+    client.readWireReport(drawNode(), createAdvertiserQuery());
+  }
+
   /** Reads one campaign from before a watermark by a declared dimension, once there is one. */
   void readDeclaredDimension() throws IOException, InterruptedException {
     List<Grouping> groupings = writes.getDeclaredFields().listGroupings();

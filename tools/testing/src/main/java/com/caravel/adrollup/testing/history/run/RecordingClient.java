@@ -56,10 +56,12 @@ final class RecordingClient implements AutoCloseable {
   // One client for each node, because a client does all its I/O on one thread.
   private final Map<String, HttpClient> httpClients = new HashMap<>();
   private final AtomicLong nextWriteId;
+  private final SqlWireClient wireClient;
 
   RecordingClient(ClusterFile cluster, HistoryFile history, long firstWriteId) throws IOException {
     this.history = history;
     this.tokens = cluster.tokens();
+    this.wireClient = new SqlWireClient(tokens.admin(), cluster.caFile(), READ_TIMEOUT);
     this.nextWriteId = new AtomicLong(firstWriteId);
     if (cluster.caFile() != null) {
       builder.sslContext(CertificateFiles.createClientContext(Path.of(cluster.caFile())));
@@ -115,6 +117,16 @@ final class RecordingClient implements AutoCloseable {
             new HistoryEntry.Read(timeMs, node.name(), false, query, response)));
   }
 
+  /** Works like {@link #readSqlReport}, through node's SQL port. */
+  void readWireReport(ClusterFile.Node node, Query query) throws IOException {
+    long timeMs = System.currentTimeMillis();
+    Response response =
+        wireClient.executeQuery(Objects.requireNonNull(node.sqlUrl()), SqlReport.formatSql(query));
+    history.appendEntry(
+        new HistoryEntry.WireRead(
+            new HistoryEntry.Read(timeMs, node.name(), false, query, response)));
+  }
+
   /** Exports the events that query selects, and records their sums by its grouping. */
   void exportEvents(ClusterFile.Node node, Query query) throws IOException, InterruptedException {
     long timeMs = System.currentTimeMillis();
@@ -149,9 +161,10 @@ final class RecordingClient implements AutoCloseable {
   }
 
   /** Reads a page of revisions while nodes are the only running replicas. */
-  Response readRevisions(List<ClusterFile.Node> nodes, String requestBody)
+  Response readRevisions(
+      ClusterFile.Node coordinator, List<ClusterFile.Node> nodes, String requestBody)
       throws IOException, InterruptedException {
-    Response response = postJson(nodes.getFirst(), "/v1/raw/revisions", requestBody);
+    Response response = postJson(coordinator, "/v1/raw/revisions", requestBody);
     history.appendEntry(new HistoryEntry.RevisionPage(TargetCluster.getNames(nodes), response));
     return response;
   }

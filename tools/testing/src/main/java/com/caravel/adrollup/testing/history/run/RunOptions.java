@@ -30,6 +30,19 @@ public final class RunOptions {
   boolean deployed;
 
   @Option(
+      names = "--writer",
+      description =
+          "With 'record --deployed', only send writes, as further writer number 1 to 127 of a run.")
+  int writer;
+
+  @Option(
+      names = "--import",
+      paramLabel = "FILE",
+      description =
+          "A further writer's history. After the load, the run waits up to 5 minutes for FILE, so rename it to that name once it is complete.")
+  List<Path> writerHistories = new ArrayList<>();
+
+  @Option(
       names = "--max-clock-offset",
       description = "How far a node's clock may differ from this machine's. Default: 0s.")
   Duration maxClockOffset = Duration.ZERO;
@@ -104,8 +117,7 @@ public final class RunOptions {
   @Option(
       names = "--command",
       description =
-          "Space-separated adrollup arguments, such as 'topology split-shard 0'. Each command"
-              + " starts after a quarter of --duration and is repeated until it succeeds.")
+          "Space-separated adrollup arguments, such as 'topology split-shard 0', which may be in double quotes. Each command starts after a quarter of --duration and is repeated until it succeeds.")
   List<String> commands = new ArrayList<>();
 
   @Option(
@@ -130,7 +142,11 @@ public final class RunOptions {
     return closedDayEventCount > 0;
   }
 
-  List<Mechanism> listRequiredMechanisms() {
+  void sleepUntilStart() throws InterruptedException {
+    Thread.sleep(Math.max(0, startTime.toEpochMilli() - System.currentTimeMillis()));
+  }
+
+  List<Mechanism> listRequiredMechanisms(boolean hasSqlPorts) {
     Set<Mechanism> mechanisms =
         EnumSet.of(
             Mechanism.COLUMNAR_WRITE,
@@ -147,12 +163,16 @@ public final class RunOptions {
             Mechanism.STATEMENT_ADJUSTMENT);
       }
     } else if (hasClosedDays()) {
-      mechanisms.addAll(EnumSet.complementOf(EnumSet.of(Mechanism.DECLARED_REPORT)));
+      mechanisms.addAll(
+          EnumSet.complementOf(EnumSet.of(Mechanism.DECLARED_REPORT, Mechanism.WIRE_QUERY)));
     } else {
       mechanisms.add(Mechanism.STRIPED_QUERY);
     }
     if (declaredFields != DeclaredFields.NONE) {
       mechanisms.add(Mechanism.DECLARED_REPORT);
+    }
+    if (hasSqlPorts) {
+      mechanisms.add(Mechanism.WIRE_QUERY);
     }
     return List.copyOf(mechanisms);
   }

@@ -12,8 +12,17 @@ import java.util.stream.Collectors;
 final class SqlReport {
   private SqlReport() {}
 
-  /** Returns the body for {@code POST /v1/sql}. The query's grouping must be one column. */
+  /** Returns the body for {@code POST /v1/sql}. */
   static String toRequestBody(Query query) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("sql", formatSql(query))
+        .put("allow_partial", true)
+        .toString();
+  }
+
+  /** Returns the statement for query, whose grouping must be one column. */
+  static String formatSql(Query query) {
     StringBuilder sql = new StringBuilder("SELECT " + query.grouping().getFieldNames().getFirst());
     for (String metric : Query.METRICS) {
       sql.append(
@@ -32,11 +41,7 @@ final class SqlReport {
               .map(String::valueOf)
               .collect(Collectors.joining(", ", " AND campaign IN (", ")")));
     }
-    return Json.MAPPER
-        .createObjectNode()
-        .put("sql", sql + " GROUP BY 1")
-        .put("allow_partial", true)
-        .toString();
+    return sql + " GROUP BY 1";
   }
 
   static String formatAsReport(JsonNode result) {

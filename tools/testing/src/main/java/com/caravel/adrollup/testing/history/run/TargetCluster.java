@@ -59,6 +59,17 @@ abstract sealed class TargetCluster permits ClusterDriver, DeployedCluster {
     return listCentralNodes().stream().allMatch(node -> node.zone() != null);
   }
 
+  /** Returns the central node of zone at index, modulo their number. */
+  final ClusterFile.Node getZoneNode(String zone, long index) throws IOException {
+    List<ClusterFile.Node> nodes =
+        listCentralNodes().stream().filter(node -> zone.equals(node.zone())).toList();
+    return nodes.get((int) (index % nodes.size()));
+  }
+
+  final boolean hasSqlPorts() throws IOException {
+    return listCentralNodes().stream().allMatch(node -> node.sqlUrl() != null);
+  }
+
   final ClusterFile.Node drawCentralNode(Random random) throws IOException {
     List<ClusterFile.Node> nodes = listCentralNodes();
     return nodes.get(random.nextInt(nodes.size()));

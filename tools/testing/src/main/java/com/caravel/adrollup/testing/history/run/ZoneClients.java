@@ -1,17 +1,18 @@
 package com.caravel.adrollup.testing.history.run;
 
 import com.caravel.adrollup.cli.local.ClusterFile;
+import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
 import com.caravel.adrollup.testing.history.record.OperationKind;
 import com.caravel.adrollup.testing.history.record.Query;
 import com.caravel.adrollup.testing.history.record.Response;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 
 /**
  * Gives each zone its own clients of billing, the catalog and open voids, and each central node a
@@ -19,6 +20,7 @@ import java.util.stream.Collectors;
  */
 final class ZoneClients {
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(500);
+  private static final Duration REPORT_INTERVAL_PER_NODE = Duration.ofMillis(40);
   private static final Duration OPERATION_INTERVAL = Duration.ofSeconds(2);
 
   /** Has no events, so its voids and deletion checks change no figure. */
@@ -28,6 +30,8 @@ final class ZoneClients {
   private final RecordingClient client;
   private final HistoryFile history;
   private final AtomicLong nextKey = new AtomicLong(UNUSED_ADVERTISER + 1);
+
+  private volatile List<String> memberNames = List.of();
 
   private interface NodeTask {
     void run(ClusterFile.Node node) throws IOException, InterruptedException;
@@ -41,23 +45,21 @@ final class ZoneClients {
 
   void startClients(TaskGroup load, BooleanSupplier isActive, ReadLoad reads, BillingClient billing)
       throws IOException, InterruptedException {
-    List<ClusterFile.Node> allNodes = cluster.listCentralNodes();
-    for (ClusterFile.Node node : allNodes) {
-      load.repeatTask(REPORT_INTERVAL, isActive, () -> reads.readAdvertiserReport(node));
-    }
+    load.startTask(() -> runReportClients(isActive, reads));
     List<NodeTask> tasks =
         List.of(this::uploadCatalog, this::openVoid, this::checkDeletion, this::listDocuments);
-    for (List<ClusterFile.Node> nodes :
-        allNodes.stream()
-            .collect(Collectors.groupingBy(node -> Objects.requireNonNull(node.zone())))
-            .values()) {
-      load.startTask(() -> billing.billHours(nodes, isActive));
+    for (String zone :
+        cluster.listCentralNodes().stream()
+            .map(node -> Objects.requireNonNull(node.zone()))
+            .distinct()
+            .toList()) {
+      load.startTask(() -> billing.billHours(zone, isActive));
       for (NodeTask task : tasks) {
         AtomicLong requestCount = new AtomicLong();
         load.repeatTask(
             OPERATION_INTERVAL,
             isActive,
-            () -> task.run(nodes.get((int) (requestCount.getAndIncrement() % nodes.size()))));
+            () -> task.run(cluster.getZoneNode(zone, requestCount.getAndIncrement())));
       }
     }
   }
@@ -66,6 +68,32 @@ final class ZoneClients {
   void readFinalLists() throws IOException, InterruptedException {
     for (ClusterFile.Node node : cluster.listCentralNodes()) {
       Polling.waitUntil(node.name() + " lists its documents", () -> listDocuments(node));
+    }
+  }
+
+  /** Keeps one client for each central node. The interval limits the size of the history. */
+  private void runReportClients(BooleanSupplier isActive, ReadLoad reads)
+      throws IOException, InterruptedException {
+    try (TaskGroup clients = new TaskGroup(Integer.MAX_VALUE)) {
+      for (; isActive.getAsBoolean(); Thread.sleep(REPORT_INTERVAL)) {
+        List<ClusterFile.Node> nodes = cluster.listCentralNodes();
+        List<String> previous = memberNames;
+        memberNames = TargetCluster.getNames(nodes);
+        if (!memberNames.equals(previous)) {
+          history.appendEntry(new HistoryEntry.Membership(System.currentTimeMillis(), memberNames));
+        }
+        Duration interval =
+            Collections.max(
+                List.of(REPORT_INTERVAL, REPORT_INTERVAL_PER_NODE.multipliedBy(nodes.size())));
+        for (ClusterFile.Node node : nodes) {
+          if (!previous.contains(node.name())) {
+            clients.repeatTask(
+                interval,
+                () -> isActive.getAsBoolean() && memberNames.contains(node.name()),
+                () -> reads.readAdvertiserReport(node));
+          }
+        }
+      }
     }
   }
 

@@ -84,6 +84,10 @@ class ClosedDayChecksTest extends HistoryTestBase {
             createRead(Grouping.CREATIVE, 22, parseEvents(UNCHANGED, REVISED))),
         Mechanism.SQL_QUERY);
     addEvidence(
+        new HistoryEntry.WireRead(
+            createRead(Grouping.CREATIVE, 22, parseEvents(UNCHANGED, REVISED))),
+        Mechanism.WIRE_QUERY);
+    addEvidence(
         createRead(
             DeclaredFields.NARROW.listGroupings().getFirst(), 22, parseEvents(UNCHANGED, REVISED)),
         Mechanism.DECLARED_REPORT);

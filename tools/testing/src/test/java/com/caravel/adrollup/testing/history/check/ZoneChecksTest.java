@@ -69,6 +69,26 @@ class ZoneChecksTest extends HistoryTestBase {
     assertThat(findViolations()).isEqualTo(valid ? Set.of() : Set.of(LONG_PAUSE));
   }
 
+  @ParameterizedTest
+  @CsvSource({"130,120,true", "131,120,false", "130,119,false"})
+  void limitsThePauseOfReportsOnlyWhileANodeIsAMember(
+      int leaveSecond, int joinSecond, boolean valid) throws IOException {
+    removeReports("z", 120, LAST_SECOND + 1);
+    removeReports("central-1", FIRST_SECOND - 1, 130);
+    entries.add(new HistoryEntry.Membership(toTimeMs(FIRST_SECOND), List.of("x", "y", "z")));
+    entries.add(
+        new HistoryEntry.Membership(toTimeMs(joinSecond), List.of("x", "y", "z", "central-1")));
+    entries.add(new HistoryEntry.Membership(toTimeMs(leaveSecond), List.of("x", "y", "central-1")));
+    assertThat(findViolations()).isEqualTo(valid ? Set.of() : Set.of(LONG_PAUSE));
+  }
+
+  @Test
+  void rejectsMemberThatNeverAnswers() throws IOException {
+    entries.add(
+        new HistoryEntry.Membership(toTimeMs(FIRST_SECOND), List.of("x", "y", "z", "silent")));
+    assertThat(findViolations()).containsExactly(LONG_PAUSE);
+  }
+
   @Test
   void rejectsPartialReportsUnlessASiteIsCutOffToo() throws IOException {
     removeReports("z", 120, 131);
