@@ -7,6 +7,7 @@ import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventBuilder;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.serving.placement.ServingSettings;
 import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.workload.Catalog;
 import com.caravel.adrollup.workload.EventGenerator;
@@ -54,9 +55,19 @@ class ServingPropertyTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void reportsEqualTheShardsAndTheReference(int seed) throws IOException {
+    checkRandomReports(seed, ServingCluster.SETTINGS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void reportsOnMultiDayTablesEqualTheShardsAndTheReference(int seed) throws IOException {
+    checkRandomReports(seed, ServingCluster.SETTINGS.with("serving_span_days", "2"));
+  }
+
+  private static void checkRandomReports(int seed, Settings initialSettings) throws IOException {
     RandomGenerator random = new SplittableRandom(seed);
     Settings settings =
-        ServingCluster.SETTINGS
+        initialSettings
             .with("striped_query_cost", seed % 3 == 1 ? "0ms" : "1h")
             .with("max_fan_out", seed % 6 == 2 ? "2" : "32");
     ServingCluster cluster =
@@ -69,6 +80,9 @@ class ServingPropertyTest {
             .toList());
     cluster.sealDays();
     cluster.waitForTables();
+    assertThat(
+            cluster.listHoldersByFile().keySet().stream().anyMatch(path -> path.contains("days_")))
+        .isEqualTo(settings.get(ServingSettings.SPAN_DAYS) == 2);
     QueryGenerator queries = createQueries(random);
     int servedCount = 0;
     int multiAdvertiserCount = 0;

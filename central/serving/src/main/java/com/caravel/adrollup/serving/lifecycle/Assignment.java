@@ -74,6 +74,11 @@ final class Assignment {
     if (needsWholeBudget) {
       return Optional.empty();
     }
+    if (key.isMultiDay()) {
+      // The tables of its days answer.
+      isAbandoned = true;
+      return Optional.empty();
+    }
     cause.getOmittableDimension().ifPresentOrElse(omittedDimensions::add, () -> isAbandoned = true);
     return Optional.of(isAbandoned ? "all reports" : "reports that read " + omittedDimensions);
   }

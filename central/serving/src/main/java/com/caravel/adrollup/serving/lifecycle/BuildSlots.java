@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.lifecycle;
 
+import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.MemoryBudget;
 import com.caravel.adrollup.transport.WorkerPool;
@@ -17,7 +18,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * work on a bounded number of threads. Jobs mostly wait for other nodes, so there are several for
  * each thread. Those that extend open days have a <i>lane</i> of their own, so that no backlog
  * delays them. In the other lane only one thread has normal priority, so a backlog neither slows
- * reports nor starves. Confined to the event loop.
+ * reports nor starves. Multi-day tables take long and only save time, so their lane has low
+ * priority and half as many threads. Confined to the event loop.
  */
 final class BuildSlots {
   private static final int LANE_COUNT = 2;
@@ -45,10 +47,11 @@ final class BuildSlots {
   private final AtomicLong freeNativeBytes = new AtomicLong(NATIVE_BYTES_FACTOR * maxBytes);
   private final EventLoop loop;
   private final int laneThreadCount;
-  private final Lane newestLane = new Lane(WorkerPool.TABLE_BUILD);
-  private final Lane otherLane = new Lane(WorkerPool.TABLE_BACKLOG);
+  private final Lane newestLane;
+  private final Lane otherLane;
+  private final Lane multiDayLane;
 
-  /** The threads of both lanes, and their helpers. */
+  /** The threads of all lanes, and their helpers. */
   private final AtomicInteger threadCount = new AtomicInteger();
 
   private long usedBytes;
@@ -56,10 +59,16 @@ final class BuildSlots {
   BuildSlots(EventLoop loop) {
     this.loop = loop;
     laneThreadCount = Math.max(1, loop.getParallelism(WorkerPool.TABLE_BUILD) / LANE_COUNT);
+    int maxJobCount = JOBS_PER_THREAD * laneThreadCount;
+    newestLane = new Lane(WorkerPool.TABLE_BUILD, WorkerPool.TABLE_BUILD, maxJobCount);
+    otherLane = new Lane(WorkerPool.TABLE_BUILD, WorkerPool.TABLE_BACKLOG, maxJobCount);
+    multiDayLane =
+        new Lane(
+            WorkerPool.TABLE_BACKLOG, WorkerPool.TABLE_BACKLOG, Math.ceilDiv(laneThreadCount, 2));
   }
 
-  Lane getLane(DayLayout layout) {
-    return layout.isNewest() ? newestLane : otherLane;
+  Lane getLane(TableKey key, DayLayout layout) {
+    return key.isMultiDay() ? multiDayLane : layout.isNewest() ? newestLane : otherLane;
   }
 
   long estimateBuildBytes(Assignment assignment) {
@@ -67,7 +76,7 @@ final class BuildSlots {
     return assignment.needsWholeBudget()
         ? maxBytes
         : Math.clamp(
-            FIXED_BYTES + BUILD_BYTES_PER_ROW * assignment.goal.rowCount(),
+            FIXED_BYTES + BUILD_BYTES_PER_ROW * countDictionaryRows(assignment),
             maxBytes / MIN_BUILD_DIVISOR,
             maxBytes / maxDivisor);
   }
@@ -76,7 +85,12 @@ final class BuildSlots {
     return FIXED_BYTES
         + Math.min(
             maxBytes / MAX_SUMMARY_DIVISOR,
-            isVerified ? 0 : VERIFICATION_BYTES_PER_ROW * assignment.goal.rowCount());
+            isVerified ? 0 : VERIFICATION_BYTES_PER_ROW * countDictionaryRows(assignment));
+  }
+
+  /** Most values of a multi-day table's days repeat. */
+  private static long countDictionaryRows(Assignment assignment) {
+    return assignment.goal.rowCount() / Math.ceilDiv(assignment.key.dayCount(), 2);
   }
 
   /**
@@ -105,7 +119,9 @@ final class BuildSlots {
 
   /** The jobs of one priority. */
   final class Lane {
+    private final WorkerPool firstPool;
     private final WorkerPool extraPool;
+    private final int maxJobCount;
 
     /** Each gets whether it has the first thread. */
     private final Queue<CompletableFuture<Boolean>> waitingTasks = new ArrayDeque<>();
@@ -115,14 +131,15 @@ final class BuildSlots {
     private boolean isFirstThreadBusy;
 
     /** {@code extraPool} has the lane's threads besides its first. */
-    private Lane(WorkerPool extraPool) {
+    private Lane(WorkerPool firstPool, WorkerPool extraPool, int maxJobCount) {
+      this.firstPool = firstPool;
+      this.maxJobCount = maxJobCount;
       this.extraPool = extraPool;
     }
 
     /** Admits a job if there is room. The lane's first job is admitted whatever its size. */
     boolean tryAcquire(long heapBytes) {
-      if (jobCount > 0
-          && (jobCount == JOBS_PER_THREAD * laneThreadCount || usedBytes + heapBytes > maxBytes)) {
+      if (jobCount > 0 && (jobCount == maxJobCount || usedBytes + heapBytes > maxBytes)) {
         return false;
       }
       jobCount++;
@@ -141,7 +158,7 @@ final class BuildSlots {
       CompletableFuture<T> result =
           turn.thenCompose(
               hasFirstThread ->
-                  runCounted(hasFirstThread ? WorkerPool.TABLE_BUILD : extraPool, task)
+                  runCounted(hasFirstThread ? firstPool : extraPool, task)
                       .whenComplete(
                           (_, _) -> {
                             runningTaskCount--;

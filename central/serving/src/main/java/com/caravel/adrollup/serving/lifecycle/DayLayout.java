@@ -13,6 +13,7 @@ import com.caravel.adrollup.store.SavedRange;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The tables that one UTC day should have. It is a function of the shards' seals, the settings and
  * the number of nodes, so all nodes compute the same one. Immutable.
  */
-public final class DayLayout {
+public final class DayLayout implements TableLayout {
   /** An advertiser with less than the inverse of this share of the day's events is never large. */
   private static final int LARGE_SHARE_DIVISOR = SealProtocol.LISTED_SHARE_DIVISOR / 2;
 
@@ -96,12 +97,15 @@ public final class DayLayout {
    * @param version changes with the slot's rows, and with none of another bucket
    * @param excludedAdvertisers those of a bucket that are large or purged, ascending
    * @param declaredDimensions empty unless the slot is declared. They change the version too.
+   * @param versionsByDay those of the tables from which a multi-day table is joined; otherwise
+   *     empty
    */
-  record Goal(
+  public record Goal(
       long version,
       long rowCount,
       List<Long> excludedAdvertisers,
-      List<Dimension> declaredDimensions) {}
+      List<Dimension> declaredDimensions,
+      SortedMap<Long, Long> versionsByDay) {}
 
   private final long dayStartMs;
   private final Inputs inputs;
@@ -252,8 +256,8 @@ public final class DayLayout {
     return count;
   }
 
-  /** Returns the key of the table of {@code slot}. */
-  TableKey createKey(TableSlot slot) {
+  @Override
+  public TableKey createKey(TableSlot slot) {
     return new TableKey(slot, dayStartMs, getSavedRange());
   }
 
@@ -270,7 +274,8 @@ public final class DayLayout {
     return inputs;
   }
 
-  List<TableSlot> listAllSlots() {
+  @Override
+  public List<TableSlot> listAllSlots() {
     List<TableSlot> slots = new ArrayList<>();
     IntStream.range(0, TableSlot.BUCKET_COUNT)
         .filter(this::hasBucket)
@@ -281,6 +286,13 @@ public final class DayLayout {
           .streamKeys()
           .forEach(advertiser -> slots.addAll(listDeclaredSlots(advertiser)));
     }
+    slots.addAll(listLargeSlots());
+    return slots;
+  }
+
+  /** Returns the summaries and partitions of all large advertisers. */
+  List<TableSlot> listLargeSlots() {
+    List<TableSlot> slots = new ArrayList<>();
     largeAdvertisers
         .streamKeys()
         .forEach(
@@ -291,8 +303,8 @@ public final class DayLayout {
     return slots;
   }
 
-  /** Returns the goal of one of {@link #listAllSlots}. */
-  Goal getGoal(TableSlot slot) {
+  @Override
+  public Goal getGoal(TableSlot slot) {
     boolean isBucket = slot.advertiser() == TableSlot.ALL_ADVERTISERS;
     // A range's summary need not list a large advertiser, so its bucket's digest names its rows.
     RowDigest digest =
@@ -324,7 +336,8 @@ public final class DayLayout {
         version.getAsLong(),
         (digest.rowCount() - excludedRowCount) / slot.partitionCount(),
         excluded,
-        declared);
+        declared,
+        Collections.emptySortedMap());
   }
 
   private boolean hasBucket(int bucket) {

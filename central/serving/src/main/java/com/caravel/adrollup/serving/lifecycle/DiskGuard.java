@@ -1,12 +1,17 @@
 package com.caravel.adrollup.serving.lifecycle;
 
+import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +29,9 @@ final class DiskGuard {
   private static final long MAX_BYTES_PER_ROW = 64;
 
   private static final long MAX_BYTES_PER_DECLARED_VALUE = 6;
+
+  /** The same for a join, by the size of its parts. */
+  private static final long MAX_BYTES_PER_PART_BYTE = 5;
 
   private static final long WARNING_INTERVAL_MS = 60_000;
 
@@ -48,17 +56,37 @@ final class DiskGuard {
     return refusalCount;
   }
 
-  /** Fails unless the disk has space for the table of {@code goal}. */
-  CompletableFuture<?> prepareWrite(DayLayout.Goal goal) {
+  /**
+   * Returns the most disk space of a build. The entries of {@code parts} can be far fewer than
+   * their events, so those count by their size.
+   */
+  static long estimateBuildBytes(Assignment assignment, List<StoredTable> parts) {
     long bytesPerRow =
-        MAX_BYTES_PER_ROW + MAX_BYTES_PER_DECLARED_VALUE * goal.declaredDimensions().size();
+        MAX_BYTES_PER_ROW
+            + MAX_BYTES_PER_DECLARED_VALUE * assignment.goal.declaredDimensions().size();
+    long partRowCount =
+        TableParts.sumDigests(parts).countRows() / assignment.key.slot().partitionCount();
+    return bytesPerRow * Math.max(0, assignment.goal.rowCount() - partRowCount)
+        + Math.min(
+            bytesPerRow * partRowCount,
+            MAX_BYTES_PER_PART_BYTE * parts.stream().mapToLong(StoredTable::getSizeBytes).sum());
+  }
+
+  /**
+   * Fails unless the disk has space for {@code requiredBytes}. A multi-day table leaves twice the
+   * reserve, and gives up its space to a day's table.
+   */
+  CompletableFuture<?> prepareWrite(TableKey key, long requiredBytes) {
+    boolean isMultiDay = key.isMultiDay();
     return environment
         .loop()
         .offload(
             WorkerPool.DISK,
             () -> {
               long missingBytes =
-                  computeReserveBytes() + bytesPerRow * goal.rowCount() - disk.getUsableBytes();
+                  (isMultiDay ? 2 : 1) * computeReserveBytes()
+                      + requiredBytes
+                      - disk.getUsableBytes();
               if (missingBytes <= 0) {
                 store.createDirectory();
               }
@@ -68,14 +96,17 @@ final class DiskGuard {
             missingBytes ->
                 missingBytes <= 0
                     ? CompletableFuture.completedFuture(true)
-                    : CompletableFuture.failedFuture(recordRefusal(missingBytes)));
+                    : CompletableFuture.failedFuture(recordRefusal(missingBytes, isMultiDay)));
   }
 
-  private IOException recordRefusal(long missingBytes) {
+  private IOException recordRefusal(long missingBytes, boolean isMultiDay) {
     refusalCount++;
+    if (!isMultiDay) {
+      var _ = deleteOldestTables(TableKey::isMultiDay);
+    }
     String message =
-        "A serving table needs missingBytes=%d more free disk space, so the shards answer for it"
-            .formatted(missingBytes);
+        "A serving table needs missingBytes=%d more free disk space, so %s answer for it"
+            .formatted(missingBytes, isMultiDay ? "the tables of its days" : "the shards");
     if (environment.clock().getMonotonicMs() >= nextWarningMs) {
       nextWarningMs = environment.clock().getMonotonicMs() + WARNING_INTERVAL_MS;
       LOGGER.warn(message);
@@ -90,7 +121,10 @@ final class DiskGuard {
         GROWTH_RESERVE_BYTES + storeBytes.getAsLong() / 2);
   }
 
-  /** Deletes the tables of the oldest day if the disk is nearly full. */
+  /**
+   * Deletes the oldest multi-day tables, or else those of the oldest day, if the disk is nearly
+   * full.
+   */
   void releaseSpace() {
     if (isChecking || store.countTables() == 0) {
       return;
@@ -103,19 +137,30 @@ final class DiskGuard {
             .whenComplete(
                 (isFull, failure) -> {
                   isChecking = false;
-                  if (failure == null && isFull) {
-                    store.listAllTables().stream()
-                        .mapToLong(table -> table.getId().key().dayStartMs())
-                        .min()
-                        .ifPresent(this::deleteDay);
+                  if (failure == null && isFull && !deleteOldestTables(TableKey::isMultiDay)) {
+                    var _ = deleteOldestTables(_ -> true);
                   }
                 });
   }
 
-  private void deleteDay(long dayStartMs) {
-    LOGGER.warn(
-        "The disk is nearly full, so the serving tables of {} are deleted",
-        Instant.ofEpochMilli(dayStartMs));
-    store.deleteTables(manifest -> manifest.id().key().dayStartMs() == dayStartMs);
+  /** Returns whether {@code condition} has accepted any table. */
+  private boolean deleteOldestTables(Predicate<TableKey> condition) {
+    Optional<TableKey> oldest =
+        store.listAllTables().stream()
+            .map(table -> table.getId().key())
+            .filter(condition)
+            .min(Comparator.comparingLong(TableKey::dayStartMs));
+    oldest.ifPresent(
+        key -> {
+          LOGGER.warn(
+              "The disk is nearly full, so the serving tables with dayCount={} from {} are deleted",
+              key.dayCount(),
+              Instant.ofEpochMilli(key.dayStartMs()));
+          store.deleteTables(
+              manifest ->
+                  condition.test(manifest.id().key())
+                      && manifest.id().key().dayStartMs() == key.dayStartMs());
+        });
+    return oldest.isPresent();
   }
 }

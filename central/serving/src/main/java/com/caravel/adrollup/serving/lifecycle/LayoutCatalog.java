@@ -166,13 +166,18 @@ public final class LayoutCatalog {
   }
 
   /** Returns the layouts whose tables should be built. */
-  List<DayLayout> listLayouts() {
-    List<DayLayout> layouts = new ArrayList<>(layoutsByDay.values());
+  List<TableLayout> listLayouts() {
+    List<TableLayout> layouts = new ArrayList<>(layoutsByDay.values());
+    layouts.addAll(
+        MultiDayLayout.listLayouts(
+            layoutsByDay, environment.settings().get(ServingSettings.SPAN_DAYS)));
     openDays.listDays().forEach(day -> layouts.addAll(listRangeLayouts(day)));
     return layouts;
   }
 
-  /** Returns the one of {@link #listLayouts} for the day and range of {@code key}, or null. */
+  /**
+   * Returns the one of {@link #listLayouts} for the first day and range of {@code key}, or null.
+   */
   @Nullable DayLayout findLayout(TableKey key) {
     return key.saved().isSealed()
         ? layoutsByDay.get(key.dayStartMs())
@@ -187,14 +192,14 @@ public final class LayoutCatalog {
    */
   boolean isPlanned(TableKey key) {
     return key.saved().isSealed()
-        ? layoutsByDay.containsKey(key.dayStartMs())
+        ? key.streamDays().allMatch(layoutsByDay::containsKey)
         : listRangeLayouts(key.dayStartMs()).stream()
             .anyMatch(layout -> layout.getSavedRange().toMs() >= key.saved().toMs());
   }
 
   /** Returns whether the rows of {@code key} are known to need no table. */
   boolean isWithoutTables(TableKey key) {
-    return isWithoutTables(key.dayStartMs())
+    return key.streamDays().anyMatch(this::isWithoutTables)
         || (!key.saved().isSealed() && openDays.isRetired(key.dayStartMs()));
   }
 

@@ -6,6 +6,7 @@ import com.caravel.adrollup.serving.build.BuildLimits;
 import com.caravel.adrollup.serving.build.Fingerprints;
 import com.caravel.adrollup.serving.build.InputCodec;
 import com.caravel.adrollup.serving.build.TableFileBuilder;
+import com.caravel.adrollup.serving.build.TableTooLargeException;
 import com.caravel.adrollup.serving.build.TableVerifier;
 import com.caravel.adrollup.serving.lifecycle.PageReader.PageSink;
 import com.caravel.adrollup.serving.lifecycle.PageReader.Source;
@@ -32,8 +33,8 @@ import java.util.function.LongPredicate;
 
 /**
  * Builds one table from the rows of one replica of each shard, or verifies it against the
- * fingerprints of another. {@link TableParts} replace the shards' rows where they can. Confined to
- * the event loop.
+ * fingerprints of another. {@link TableParts} replace the shards' rows where they can, and always
+ * for a multi-day table. Confined to the event loop.
  */
 final class SealReader {
   /** A multiple of every number of replicas. */
@@ -45,6 +46,9 @@ final class SealReader {
   private static final double SUMMARY_BYTES_PER_EVENT = 4;
   private static final double PARTITION_BYTES_PER_EVENT = 6;
 
+  /** Keys repeat in a multi-day table, and its reports are the costly ones. */
+  private static final double MULTI_DAY_BUDGET_FACTOR = 2;
+
   /** An open day's rows are built several times, and each table is read only briefly. */
   private static final int OPEN_DAY_BUDGET_DIVISOR = 2;
 
@@ -54,7 +58,7 @@ final class SealReader {
   }
 
   /** The digests of the rows that were read, and the replicas that sent any. */
-  private record Input(DigestMap digests, List<String> sourceNodes) {}
+  private record Input(DigestMap digests, List<String> sourceNodes, DigestMap digestsByDay) {}
 
   private final NodeEnvironment environment;
   private final EventLoop loop;
@@ -72,6 +76,7 @@ final class SealReader {
       DayLayout layout,
       BuildSlots.Lane lane,
       TableKey key,
+      DayLayout.Goal goal,
       List<Dimension> omittedDimensions) {
     this.omittedDimensions = omittedDimensions;
 
@@ -81,7 +86,7 @@ final class SealReader {
     this.lane = lane;
     this.key = key;
     loop = environment.loop();
-    goal = layout.getGoal(key.slot());
+    this.goal = goal;
     spec = key.toSpec(goal.declaredDimensions()).omitDimensions(omittedDimensions);
   }
 
@@ -140,14 +145,7 @@ final class SealReader {
                     lane.runTask(
                         () -> {
                           builder.finishTable(
-                              Json.toBytes(
-                                  new TableManifest(
-                                      id,
-                                      input.digests(),
-                                      goal.excludedAdvertisers(),
-                                      input.sourceNodes(),
-                                      omittedDimensions,
-                                      goal.declaredDimensions())));
+                              Json.toBytes(createManifest(id, input, input.sourceNodes())));
                           return StoredTable.readManifest(environment.disk(), path);
                         })));
   }
@@ -172,7 +170,7 @@ final class SealReader {
             /* fingerprintsOnly= */ true,
             sink,
             (part, isSelected) -> TableVerifier.addFingerprints(part, isSelected, fingerprints))
-        .thenCompose(input -> lane.runTask(() -> checkTable(table, input.digests(), fingerprints)));
+        .thenCompose(input -> lane.runTask(() -> checkTable(table, input, fingerprints)));
   }
 
   /**
@@ -185,7 +183,9 @@ final class SealReader {
       boolean fingerprintsOnly,
       PageSink pageSink,
       PartSink partSink) {
-    if (candidates.isEmpty()) {
+    if (key.isMultiDay()) {
+      return readDays(candidates, partSink);
+    } else if (candidates.isEmpty()) {
       return readShards(sources, TableParts.NONE, fingerprintsOnly, pageSink);
     }
     return fetchDigests(sources)
@@ -202,6 +202,21 @@ final class SealReader {
                                             parts,
                                             fingerprintsOnly,
                                             pageSink))));
+  }
+
+  private CompletableFuture<Input> readDays(List<StoredTable> dayTables, PartSink sink) {
+    DigestMap digests = TableParts.sumDigests(dayTables);
+    return lane.runTask(
+            () -> {
+              TableParts parts = TableParts.matchDigests(dayTables, digests);
+              if (!parts.digests().equals(digests)) {
+                throw new TableTooLargeException(
+                    "The amounts of a day exceed 64 bits", null, false);
+              }
+              return parts;
+            })
+        .thenCompose(parts -> readParts(parts, sink))
+        .thenApply(_ -> new Input(digests, List.of(), TableParts.collectDigestsByDay(dayTables)));
   }
 
   private CompletableFuture<DigestMap> fetchDigests(List<Source> sources) {
@@ -255,21 +270,26 @@ final class SealReader {
             digests ->
                 new Input(
                     DigestMap.sumMaps(List.of(digests, parts.digests())),
-                    sources.stream().map(Source::nodeName).toList()));
+                    sources.stream().map(Source::nodeName).toList(),
+                    DigestMap.EMPTY));
   }
 
-  private boolean checkTable(StoredTable table, DigestMap digests, Fingerprints fingerprints) {
+  private TableManifest createManifest(TableId id, Input input, List<String> sourceNodes) {
+    return new TableManifest(
+        id,
+        input.digests(),
+        goal.excludedAdvertisers(),
+        sourceNodes,
+        omittedDimensions,
+        goal.declaredDimensions(),
+        input.digestsByDay());
+  }
+
+  private boolean checkTable(StoredTable table, Input input, Fingerprints fingerprints) {
     try (ServingTable opened = table.openTable()) {
       if (!table
               .getManifest()
-              .equals(
-                  new TableManifest(
-                      table.getId(),
-                      digests,
-                      goal.excludedAdvertisers(),
-                      table.getManifest().sourceNodes(),
-                      omittedDimensions,
-                      goal.declaredDimensions()))
+              .equals(createManifest(table.getId(), input, table.getManifest().sourceNodes()))
           || !opened.getSpec().equals(spec)) {
         throw new CorruptTableException(
             table.getPath(), "Its manifest or specification differs from the shards'");
@@ -284,18 +304,20 @@ final class SealReader {
    * layout's seal.
    */
   private List<Source> selectSources(long rotation, List<String> avoidedNodes) {
-    return layout.getInputs().sealsByShard().entrySet().stream()
-        .map(
-            seal ->
-                new Source(
-                    catalog.selectReplica(
-                        seal.getKey(), seal.getValue(), rotation + seal.getKey(), avoidedNodes),
-                    new Selection(
-                        seal.getValue(),
-                        key.slot(),
-                        spec.dimensions(),
-                        goal.excludedAdvertisers())))
-        .toList();
+    return key.isMultiDay()
+        ? List.of()
+        : layout.getInputs().sealsByShard().entrySet().stream()
+            .map(
+                seal ->
+                    new Source(
+                        catalog.selectReplica(
+                            seal.getKey(), seal.getValue(), rotation + seal.getKey(), avoidedNodes),
+                        new Selection(
+                            seal.getValue(),
+                            key.slot(),
+                            spec.dimensions(),
+                            goal.excludedAdvertisers())))
+            .toList();
   }
 
   private BuildLimits createLimits(long heapBytes) {
@@ -310,6 +332,9 @@ final class SealReader {
         .withMemory(
             MemoryBudget.TABLE_BUILDS.getBytes(),
             (int) Math.min(TupleList.MAX_BYTES, heapBytes / HEAP_BYTES_PER_DICTIONARY_BYTE))
-        .withBytesPerEvent(bytesPerEvent / (key.saved().isSealed() ? 1 : OPEN_DAY_BUDGET_DIVISOR));
+        .withBytesPerEvent(
+            key.isMultiDay()
+                ? bytesPerEvent * MULTI_DAY_BUDGET_FACTOR
+                : bytesPerEvent / (key.saved().isSealed() ? 1 : OPEN_DAY_BUDGET_DIVISOR));
   }
 }

@@ -11,14 +11,16 @@ import java.time.LocalDate;
  */
 public record TableId(TableKey key, long version, long buildId) {
   /**
-   * Returns a name such as {@code 2027-01-05_bucket17_0of1_VERSION_BUILD}, with any cutoff after
-   * the date.
+   * Returns a name such as {@code 2027-01-05_bucket17_0of1_VERSION_BUILD}, with any cutoff or
+   * number of days after the date.
    */
   String toFileName() {
     return "%s%s_%s_%dof%d_%016x_%016x"
         .formatted(
             LocalDate.ofEpochDay(key.dayStartMs() / TableKey.DAY_MS),
-            key.saved().isSealed() ? "" : "_before" + key.saved().toMs(),
+            key.isMultiDay()
+                ? "_%ddays".formatted(key.dayCount())
+                : key.saved().isSealed() ? "" : "_before" + key.saved().toMs(),
             key.slot().toFamilyName() + (key.slot().isSummary() ? "-summary" : ""),
             key.slot().partitionIndex(),
             key.slot().partitionCount(),

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +82,11 @@ final class TableJobs {
     if (source.isPresent()) {
       return new Job(
           slots.estimateCopyBytes(assignment, source.get().verified()),
-          () -> writeTable(assignment, path -> copyTable(assignment, source.get(), layout, path)));
+          () ->
+              writeTable(
+                  assignment.key,
+                  source.get().sizeBytes(),
+                  path -> copyTable(assignment, source.get(), layout, path)));
     }
     int timeoutRoundCount =
         copies.isEmpty()
@@ -93,7 +98,12 @@ final class TableJobs {
     long heapBytes = slots.estimateBuildBytes(assignment);
     return new Job(
         heapBytes,
-        () -> writeTable(assignment, path -> buildTable(assignment, layout, path, heapBytes)));
+        () ->
+            writeTable(
+                assignment.key,
+                DiskGuard.estimateBuildBytes(
+                    assignment, listParts(assignment, assignment.listOmittedDimensions())),
+                path -> buildTable(assignment, layout, path, heapBytes)));
   }
 
   /**
@@ -122,8 +132,9 @@ final class TableJobs {
             environment,
             catalog,
             layout,
-            slots.getLane(layout),
+            slots.getLane(assignment.key, layout),
             assignment.key,
+            assignment.goal,
             assignment.listOmittedDimensions());
     TableId id = reader.createId(assignment.getFailureCount());
     transfer.addRunningBuild(id);
@@ -142,7 +153,7 @@ final class TableJobs {
   private CompletableFuture<?> copyTable(
       Assignment assignment, Copy source, DayLayout layout, String path) {
     return transfer
-        .fetchTable(source, path, slots.getLane(layout))
+        .fetchTable(source, path, slots.getLane(assignment.key, layout))
         .thenCompose(
             table ->
                 source.verified()
@@ -151,8 +162,9 @@ final class TableJobs {
                             environment,
                             catalog,
                             layout,
-                            slots.getLane(layout),
-                            source.id().key(),
+                            slots.getLane(assignment.key, layout),
+                            assignment.key,
+                            assignment.goal,
                             table.getManifest().omittedDimensions())
                         .verifyTable(
                             table, listParts(assignment, table.getManifest().omittedDimensions()))
@@ -168,8 +180,12 @@ final class TableJobs {
         .thenCompose(store::addVerified);
   }
 
-  /** After a failure the parts are in doubt, so only the shards are read. */
+  /** After a failure the parts of a day are in doubt, so only the shards are read. */
   private List<StoredTable> listParts(Assignment assignment, List<Dimension> omittedDimensions) {
+    if (assignment.key.isMultiDay()) {
+      return TableParts.findDayTables(store, assignment)
+          .orElseThrow(() -> new CancellationException("A day's table is gone: " + assignment.key));
+    }
     return assignment.getFailureCount() > 0
         ? List.of()
         : TableParts.listCandidates(
@@ -181,16 +197,17 @@ final class TableJobs {
    * part after a failure.
    */
   private CompletableFuture<Boolean> writeTable(
-      Assignment assignment, Function<String, CompletableFuture<?>> writer) {
+      TableKey key, long requiredBytes, Function<String, CompletableFuture<?>> writer) {
     String path = store.createTemporaryPath();
     return diskGuard
-        .prepareWrite(assignment.goal)
+        .prepareWrite(key, requiredBytes)
         .thenCompose(_ -> writer.apply(path))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
                 var _ = store.deleteFile(path);
-                if (Futures.unwrap(failure) instanceof CorruptTableException corruption) {
+                if (Futures.unwrap(failure) instanceof CorruptTableException corruption
+                    && !store.isReplaced(corruption.getPath())) {
                   store.deleteCorruptTable(corruption);
                 }
               }

@@ -13,7 +13,6 @@ import com.caravel.adrollup.serving.table.CorruptTableException;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,9 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -47,17 +44,6 @@ public final class TableMaintainer {
   private static final int WARNING_ROUND_COUNT = 6;
 
   /**
-   * Each open day's tables are read from the oldest range on. Large tables start first, so that
-   * none ends long after the others. Declared slots delay no others.
-   */
-  private static final Comparator<Assignment> JOB_ORDER =
-      Comparator.comparing((Assignment assignment) -> assignment.key.slot().isDeclared())
-          .thenComparingLong(assignment -> -assignment.key.dayStartMs())
-          .thenComparing(assignment -> assignment.key.saved())
-          .thenComparingLong(assignment -> -assignment.goal.rowCount())
-          .thenComparing(assignment -> assignment.key);
-
-  /**
    * A report needs one cutoff on the holders of all partitions, which join their ranges at
    * different times.
    */
@@ -72,20 +58,11 @@ public final class TableMaintainer {
   private final TableJobs jobs;
   private final BuildSlots slots;
   private final Set<TableKey> runningKeys = new HashSet<>();
-  private Map<TableKey, Assignment> assignmentsByKey = new HashMap<>();
-
-  /** The tables of which other nodes are now the holders. */
-  private final SortedSet<TableKey> movedKeys = new TreeSet<>();
-
-  /** The tables that this node verifies for a builder whose other holders are unreachable. */
-  private final Set<TableKey> substitutedKeys = new HashSet<>();
+  private final TableAssignments assignments;
 
   /** The round in which each replaced table of an open day was first seen as such. */
   private Map<TableKey, Long> replacementRoundsByKey = new HashMap<>();
 
-  private List<Assignment> pendingAssignments = List.of();
-  private long catalogChangeCount = -1;
-  private long storeChangeCount = -1;
   private long round;
   private long nextWarningRound;
   private boolean isListing;
@@ -104,6 +81,7 @@ public final class TableMaintainer {
     scrubber = new TableScrubber(environment, store);
     diskGuard = new DiskGuard(environment, store, storeBytes);
     slots = new BuildSlots(environment.loop());
+    assignments = new TableAssignments(environment, catalog, store);
     jobs = new TableJobs(environment, catalog, store, transfer, diskGuard, slots);
   }
 
@@ -113,7 +91,9 @@ public final class TableMaintainer {
     deleteReplacedTables();
     diskGuard.releaseSpace();
     scrubber.scrubNextTables();
-    if (!isListing && (!listPendingAssignments().isEmpty() || !movedKeys.isEmpty())) {
+    if (!isListing
+        && (!assignments.listPendingAssignments().isEmpty()
+            || !assignments.getMovedKeys().isEmpty())) {
       isListing = true;
       var _ =
           updateCopies()
@@ -128,9 +108,19 @@ public final class TableMaintainer {
     }
   }
 
-  /** Returns the number of tables that this node has yet to build, copy or verify. */
+  /**
+   * Returns the number of tables that this node has yet to build, copy or verify. No report needs a
+   * multi-day table, so one that has failed, or that awaits another node, does not count.
+   */
   public int countPendingTables() {
-    return listPendingAssignments().size();
+    return (int)
+        assignments.listPendingAssignments().stream()
+            .filter(
+                pending ->
+                    !pending.key.isMultiDay()
+                        || (pending.getFailureCount() == 0
+                            && !pending.isMetBy(store.findUnverified(pending.key))))
+            .count();
   }
 
   /** Returns the number of tables that this process has built. */
@@ -148,8 +138,8 @@ public final class TableMaintainer {
     store.deleteTables(this::isForbidden);
   }
 
-  BuildSlots.Lane getLane(DayLayout layout) {
-    return slots.getLane(layout);
+  BuildSlots.Lane getLane(TableKey key, DayLayout layout) {
+    return slots.getLane(key, layout);
   }
 
   private boolean isForbidden(TableManifest manifest) {
@@ -160,77 +150,20 @@ public final class TableMaintainer {
         || (!purged.isEmpty() && manifest.digests().streamKeys().anyMatch(purged::contains));
   }
 
-  /** Returns the assignments without a verified table, in {@link #JOB_ORDER}. */
-  private List<Assignment> listPendingAssignments() {
-    if (catalogChangeCount == catalog.getChangeCount()
-        && storeChangeCount == store.getChangeCount()) {
-      return pendingAssignments;
-    }
-    if (catalogChangeCount != catalog.getChangeCount()) {
-      assignTables();
-    }
-    pendingAssignments =
-        assignmentsByKey.values().stream().filter(this::isPending).sorted(JOB_ORDER).toList();
-    catalogChangeCount = catalog.getChangeCount();
-    storeChangeCount = store.getChangeCount();
-    return pendingAssignments;
-  }
-
-  private boolean isPending(Assignment assignment) {
-    return !assignment.isAbandoned() && !assignment.isMetBy(store.findVerified(assignment.key));
-  }
-
-  /**
-   * An outdated table stays until its replacement, because most of its advertisers are unchanged.
-   */
-  private void assignTables() {
-    Map<TableKey, Assignment> previous = assignmentsByKey;
-    assignmentsByKey = new HashMap<>();
-    movedKeys.clear();
-    catalog
-        .listLayouts()
-        .forEach(
-            layout -> {
-              for (TableSlot slot : layout.listAllSlots()) {
-                TableKey key = layout.createKey(slot);
-                if (catalog.getPlacement().listHolders(slot).contains(environment.nodeName())
-                    || substitutedKeys.contains(key)) {
-                  DayLayout.Goal goal = layout.getGoal(slot);
-                  Assignment known = previous.get(key);
-                  assignmentsByKey.put(
-                      key,
-                      known != null && known.goal.equals(goal) ? known : new Assignment(key, goal));
-                } else if (!store.listTables(key).isEmpty()) {
-                  movedKeys.add(key);
-                }
-              }
-            });
-    substitutedKeys.retainAll(assignmentsByKey.keySet());
-    store.deleteTables(manifest -> isObsolete(manifest.id().key()));
-  }
-
-  private boolean isObsolete(TableKey key) {
-    return catalog.isWithoutTables(key) || (key.saved().isSealed() && isUnassigned(key));
-  }
-
-  private boolean isUnassigned(TableKey key) {
-    return catalog.isPlanned(key) && !assignmentsByKey.containsKey(key) && !movedKeys.contains(key);
-  }
-
   /**
    * Deletes the tables of open days that others have replaced for {@link #REPLACED_ROUND_COUNT}
    * rounds.
    */
   private void deleteReplacedTables() {
-    var _ = listPendingAssignments();
+    List<Assignment> pending = assignments.listPendingAssignments();
     Map<TableKey, Long> previous = replacementRoundsByKey;
     replacementRoundsByKey = new HashMap<>();
     store.deleteTables(
         manifest -> {
           TableKey key = manifest.id().key();
           return !key.saved().isSealed()
-              && isUnassigned(key)
-              && !awaitsReplacement(key)
+              && assignments.isUnassigned(key)
+              && !awaitsReplacement(key, pending)
               && round
                       - replacementRoundsByKey.computeIfAbsent(
                           key, _ -> previous.getOrDefault(key, round))
@@ -239,11 +172,12 @@ public final class TableMaintainer {
   }
 
   /** Returns whether the rows of an open day's table are in one that this node has yet to get. */
-  private boolean awaitsReplacement(TableKey key) {
-    return pendingAssignments.stream()
+  private static boolean awaitsReplacement(TableKey key, List<Assignment> pending) {
+    return pending.stream()
         .anyMatch(
             other ->
-                other.key.dayStartMs() == key.dayStartMs()
+                !other.key.isMultiDay()
+                    && other.key.dayStartMs() == key.dayStartMs()
                     && other.key.slot().equals(key.slot())
                     && other.key.saved().overlapsRange(key.saved()));
   }
@@ -251,7 +185,7 @@ public final class TableMaintainer {
   /** Asks the peers for their copies of the pending tables, and starts the jobs that follow. */
   private CompletableFuture<?> updateCopies() {
     List<Assignment> due =
-        listPendingAssignments().stream()
+        assignments.listPendingAssignments().stream()
             .filter(assignment -> assignment.isDue(round) && !runningKeys.contains(assignment.key))
             .limit(MAX_LISTED_COUNT)
             .toList();
@@ -271,16 +205,16 @@ public final class TableMaintainer {
 
   /** Returns whether a job builds or copies a table of a sealed day. */
   public boolean isBuildingSealedTable() {
-    return runningKeys.stream().anyMatch(key -> key.saved().isSealed());
+    return runningKeys.stream().anyMatch(key -> key.saved().isSealed() && !key.isMultiDay());
   }
 
   private void handleAnnouncement(Copy copy) {
     TableKey key = copy.id().key();
-    if (needsSubstitute(copy) && substitutedKeys.add(key)) {
-      catalogChangeCount = -1;
-      var _ = listPendingAssignments();
+    if (needsSubstitute(copy)) {
+      Optional.ofNullable(catalog.findLayout(key))
+          .ifPresent(layout -> assignments.addSubstitution(key, layout));
     }
-    Assignment assignment = assignmentsByKey.get(key);
+    Assignment assignment = assignments.findAssignment(key);
     if (assignment != null && assignment.goal.version() == copy.id().version()) {
       assignment.peerCopies = List.of(copy);
       startJobs();
@@ -293,27 +227,28 @@ public final class TableMaintainer {
     return copy.isComplete()
         && !copy.verified()
         && !key.saved().isSealed()
-        && catalog.findLayout(key) != null
         && !catalog.getPlacement().listHolders(key.slot()).contains(environment.nodeName());
   }
 
   /** A job that does not fit holds back the later ones of its lane, which would starve it. */
   private void startJobs() {
     Set<BuildSlots.Lane> fullLanes = new HashSet<>();
-    for (Assignment assignment : isEnabled() ? listPendingAssignments() : List.<Assignment>of()) {
-      DayLayout layout = catalog.findLayout(assignment.key);
-      if (layout == null
-          || assignment.peerCopies == null
+    for (Assignment assignment :
+        isEnabled() ? assignments.listPendingAssignments() : List.<Assignment>of()) {
+      if (assignment.peerCopies == null
           || !assignment.isDue(round)
-          || fullLanes.contains(slots.getLane(layout))
           || runningKeys.contains(assignment.key)) {
         continue;
       }
+      DayLayout layout = catalog.findLayout(assignment.key);
+      if (layout == null || fullLanes.contains(slots.getLane(assignment.key, layout))) {
+        continue;
+      }
       TableJobs.Job job = jobs.planJob(assignment, layout, assignment.peerCopies, round);
-      BuildSlots.Lane lane = slots.getLane(layout);
+      BuildSlots.Lane lane = slots.getLane(assignment.key, layout);
       if (job == null) {
         assignment.peerCopies = null;
-        endSubstitution(assignment.key);
+        assignments.endSubstitution(assignment.key);
         if (assignment.isMetBy(store.findUnverified(assignment.key))) {
           transfer.announceTables(assignment.key, findSubstitute(assignment.key).stream().toList());
         }
@@ -327,7 +262,7 @@ public final class TableMaintainer {
                       lane.release(job.heapBytes());
                       runningKeys.remove(assignment.key);
                       recordOutcome(assignment, failure);
-                      endSubstitution(assignment.key);
+                      assignments.endSubstitution(assignment.key);
                       startJobs();
                     },
                     environment.loop());
@@ -351,26 +286,16 @@ public final class TableMaintainer {
                     && !catalog.getPlacement().listHolders(key.slot()).contains(name));
   }
 
-  /** The substitute keeps its copy like a former holder. */
-  private void endSubstitution(TableKey key) {
-    catalogChangeCount = substitutedKeys.remove(key) ? -1 : catalogChangeCount;
-  }
-
-  private boolean isCurrent(Assignment assignment) {
-    if (catalogChangeCount != catalog.getChangeCount()) {
-      var _ = listPendingAssignments();
-    }
-    return assignment.equals(assignmentsByKey.get(assignment.key));
-  }
-
   private void recordOutcome(Assignment assignment, @Nullable Throwable failure) {
     if (failure == null) {
       // A change of the settings or the layout during the job has missed this table.
       store.listTables(assignment.key).stream()
           .filter(table -> isForbidden(table.getManifest()))
           .forEach(store::deleteTable);
-      catalogChangeCount = isCurrent(assignment) ? catalogChangeCount : -1;
-      if (!isPending(assignment)) {
+      if (!assignment.equals(assignments.findAssignment(assignment.key))) {
+        assignments.invalidateAssignments();
+      }
+      if (!assignments.isPending(assignment)) {
         assignment.recordSuccess();
       }
       transfer.announceTables(
@@ -391,12 +316,12 @@ public final class TableMaintainer {
                       cause.getMessage()));
       // The next attempt need not wait for a round.
       assignment.peerCopies = List.of();
-      storeChangeCount = -1;
+      assignments.recordChange(assignment.key);
     } else if (Futures.unwrap(failure) instanceof ServiceException error
         && error.getCode().equals(SealIndex.ARCHIVED_CODE)) {
       LOGGER.info("The shards will answer for {}, whose rows are archived", assignment.key);
       assignment.abandon();
-      storeChangeCount = -1;
+      assignments.recordChange(assignment.key);
     } else {
       // One failure is common while a replica seals a day or restarts.
       boolean warns = assignment.getFailureCount() > 0 && round >= nextWarningRound;
@@ -419,14 +344,14 @@ public final class TableMaintainer {
     } else {
       store.deleteCorruptTable(
           new CorruptTableException(table.getPath(), "Another node rejected it"));
-      Optional.ofNullable(assignmentsByKey.get(key))
+      Optional.ofNullable(assignments.findAssignment(key))
           .ifPresent(assignment -> assignment.recordFailure(round));
     }
   }
 
   /** Deletes the moved tables of which every new holder has a verified copy. */
   private CompletableFuture<?> deleteMovedTables() {
-    List<TableKey> keys = movedKeys.stream().limit(MAX_LISTED_COUNT).toList();
+    List<TableKey> keys = assignments.getMovedKeys().stream().limit(MAX_LISTED_COUNT).toList();
     TablePlacement placement = catalog.getPlacement();
     return listCopies(keys, placement::listHolders)
         .thenAccept(
@@ -437,7 +362,7 @@ public final class TableMaintainer {
                         .filter(Copy::verified)
                         .count();
                 if (copyCount == placement.listHolders(key.slot()).size()
-                    && movedKeys.remove(key)) {
+                    && assignments.getMovedKeys().remove(key)) {
                   store.listTables(key).forEach(store::deleteTable);
                 }
               }

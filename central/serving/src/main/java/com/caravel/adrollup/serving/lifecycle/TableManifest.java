@@ -5,7 +5,6 @@ import com.caravel.adrollup.model.schema.Schema;
 import com.caravel.adrollup.serving.shard.DigestMap;
 import com.caravel.adrollup.store.RowDigest;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -18,6 +17,7 @@ import java.util.stream.Stream;
  * @param sourceNodes the replicas from which it was built, and against which it is not verified
  * @param omittedDimensions those of its slot that it lacks, because they have too many values
  * @param declaredDimensions those that its slot had when it was built
+ * @param digestsByDay of the days that a multi-day table has; empty for any other table
  */
 public record TableManifest(
     TableId id,
@@ -25,10 +25,8 @@ public record TableManifest(
     List<Long> excludedAdvertisers,
     List<String> sourceNodes,
     List<Dimension> omittedDimensions,
-    List<Dimension> declaredDimensions) {
-  public TableManifest {
-    declaredDimensions = Objects.requireNonNullElse(declaredDimensions, List.of());
-  }
+    List<Dimension> declaredDimensions,
+    DigestMap digestsByDay) {
 
   /** Returns the dimensions that the table lacks of those that its slot has with {@code schema}. */
   public List<Dimension> listMissingDimensions(Schema schema) {

@@ -6,10 +6,15 @@ import com.caravel.adrollup.serving.shard.DigestMap;
 import com.caravel.adrollup.serving.table.Section;
 import com.caravel.adrollup.serving.table.ServingTable;
 import com.caravel.adrollup.serving.table.TableFile;
+import com.caravel.adrollup.store.RowDigest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * This node's verified tables of shorter ranges, from which it joins a longer range or a sealed day
@@ -54,6 +59,38 @@ record TableParts(List<StoredTable> tables, DigestMap digests) {
     return chain;
   }
 
+  /**
+   * Returns the tables from which a multi-day table is joined, unless one is missing or omits a
+   * dimension. Call it on the event loop.
+   */
+  static Optional<List<StoredTable>> findDayTables(TableStore store, Assignment assignment) {
+    List<StoredTable> tables = new ArrayList<>();
+    for (Map.Entry<Long, Long> day : assignment.goal.versionsByDay().entrySet()) {
+      StoredTable table = store.findVerified(new TableKey(assignment.key.slot(), day.getKey()));
+      if (table == null
+          || table.getId().version() != day.getValue()
+          || !table.getManifest().omittedDimensions().isEmpty()) {
+        return Optional.empty();
+      }
+      tables.add(table);
+    }
+    return Optional.of(tables);
+  }
+
+  static DigestMap sumDigests(List<StoredTable> tables) {
+    return DigestMap.sumMaps(tables.stream().map(table -> table.getManifest().digests()).toList());
+  }
+
+  /** Returns the digest of all rows of each of {@code dayTables}, by its day. */
+  static DigestMap collectDigestsByDay(List<StoredTable> dayTables) {
+    SortedMap<Long, RowDigest> digestsByDay = new TreeMap<>();
+    dayTables.forEach(
+        table ->
+            digestsByDay.put(
+                table.getId().key().dayStartMs(), table.getManifest().digests().sumDigests()));
+    return DigestMap.of(digestsByDay);
+  }
+
   /** Compares {@code candidates} with the {@code expected} digests of the shards. It blocks. */
   static TableParts matchDigests(List<StoredTable> candidates, DigestMap expected) {
     // Their sums may have wrapped around.
@@ -66,8 +103,7 @@ record TableParts(List<StoredTable> tables, DigestMap digests) {
                 .forEach(section -> coarseAdvertisers.add(section.advertiser()));
       }
     }
-    DigestMap actual =
-        DigestMap.sumMaps(candidates.stream().map(table -> table.getManifest().digests()).toList());
+    DigestMap actual = sumDigests(candidates);
     DigestMap matched =
         expected.filterKeys(
             id ->

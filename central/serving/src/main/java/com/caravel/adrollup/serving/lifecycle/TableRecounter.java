@@ -90,6 +90,7 @@ public final class TableRecounter {
     TableKey key = table.getId().key();
     DayLayout layout = catalog.findLayout(key);
     return key.saved().isSealed()
+        && !key.isMultiDay()
         && layout != null
         && table.equals(store.findVerified(key))
         && layout.getGoal(key.slot()).version() == table.getId().version();
@@ -106,8 +107,9 @@ public final class TableRecounter {
                             environment,
                             catalog,
                             layout,
-                            maintainer.getLane(layout),
+                            maintainer.getLane(key, layout),
                             key,
+                            layout.getGoal(key.slot()),
                             table.getManifest().omittedDimensions())
                         .verifyTable(table, /* candidates= */ List.of())
                         .thenApply(_ -> true))
@@ -148,14 +150,17 @@ public final class TableRecounter {
             .whenComplete((_, _) -> discardTable(table, corruption));
   }
 
-  /** Also deletes the tables of its ranges, from which it may have been joined. */
+  /**
+   * Also deletes the tables of its ranges, from which it may have been joined, and those joined
+   * from it.
+   */
   private void discardTable(StoredTable table, CorruptTableException corruption) {
     TableKey key = table.getId().key();
     store.deleteCorruptTable(corruption);
     store.deleteTables(
         manifest ->
             manifest.id().key().slot().equals(key.slot())
-                && manifest.id().key().dayStartMs() == key.dayStartMs()
-                && !manifest.id().key().saved().isSealed());
+                && manifest.id().key().streamDays().anyMatch(day -> day == key.dayStartMs())
+                && !manifest.id().key().equals(key));
   }
 }

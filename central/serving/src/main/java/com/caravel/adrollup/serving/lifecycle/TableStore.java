@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.lifecycle;
 
+import com.caravel.adrollup.serving.placement.ServingSettings;
 import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.serving.shard.TableSpan;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +63,7 @@ public final class TableStore {
   private final SequencedSet<StoredTable> mappedTables = new LinkedHashSet<>();
 
   private Consumer<StoredTable> verifiedListener = _ -> {};
-  private long changeCount;
+  private Consumer<TableKey> changeListener = _ -> {};
   private long corruptCount;
 
   public TableStore(NodeEnvironment environment) {
@@ -86,7 +88,7 @@ public final class TableStore {
             });
   }
 
-  /** Returns the verified tables of {@code slot} whose days overlap [fromMs, toMs). */
+  /** Returns the verified one-day tables of {@code slot} whose days overlap [fromMs, toMs). */
   public Collection<StoredTable> listTables(TableSlot slot, long fromMs, long toMs) {
     return Collections.unmodifiableCollection(
         verifiedByKey
@@ -128,6 +130,38 @@ public final class TableStore {
         .filter(chain -> chain.coverage().equals(coverage))
         .findFirst()
         .map(TableChain::listTables);
+  }
+
+  /**
+   * Groups the confirmed {@code tables} of a scan by the multi-day tables that have the same rows.
+   * Equal digests mean equal rows, so a multi-day table with an outdated day still serves the
+   * others.
+   */
+  public ScanTables findAlternatives(List<StoredTable> tables) {
+    int dayCount = environment.settings().get(ServingSettings.SPAN_DAYS);
+    List<StoredTable> others = new ArrayList<>();
+    Map<StoredTable, List<StoredTable>> daysByTable = new LinkedHashMap<>();
+    for (StoredTable table : tables) {
+      TableKey key = table.getId().key();
+      StoredTable multiDay =
+          dayCount > 1
+                  && key.saved().isSealed()
+                  && key.slot().advertiser() != TableSlot.ALL_ADVERTISERS
+              ? findVerified(TableKey.createMultiDayKey(key.slot(), key.dayStartMs(), dayCount))
+              : null;
+      if (multiDay != null
+          && multiDay
+              .getManifest()
+              .digestsByDay()
+              .getDigest(key.dayStartMs())
+              .equals(table.getManifest().digests().sumDigests())) {
+        daysByTable.computeIfAbsent(multiDay, _ -> new ArrayList<>()).add(table);
+      } else {
+        others.add(table);
+      }
+    }
+    daysByTable.keySet().forEach(this::recordRead);
+    return new ScanTables(others, daysByTable);
   }
 
   /** Returns the table that a newer one of {@code key} has replaced, while it is kept. */
@@ -194,9 +228,14 @@ public final class TableStore {
     return corruptCount;
   }
 
-  /** Returns a number that changes whenever a table is added or removed. */
-  long getChangeCount() {
-    return changeCount;
+  /** Sets the receiver of the key of each table that is added or removed. */
+  void setChangeListener(Consumer<TableKey> listener) {
+    changeListener = listener;
+  }
+
+  /** Returns whether the file at {@code path} was deleted when a newer table replaced it. */
+  boolean isReplaced(String path) {
+    return replacedByKey.values().stream().anyMatch(table -> table.getPath().equals(path));
   }
 
   @Nullable StoredTable findUnverified(TableKey key) {
@@ -259,7 +298,7 @@ public final class TableStore {
     TableKey key = table.getId().key();
     boolean wasReplaced = replacedByKey.remove(key, table);
     if (wasReplaced || verifiedByKey.remove(key, table) || unverifiedByKey.remove(key, table)) {
-      changeCount++;
+      changeListener.accept(key);
       mappedTables.remove(table);
       table.setUnmapsWhenIdle(true);
       var _ =
@@ -303,7 +342,7 @@ public final class TableStore {
    */
   private CompletableFuture<?> keepReplacedTable(TableKey key, Runnable replacement) {
     StoredTable old = verifiedByKey.get(key);
-    if (old == null || !key.saved().isSealed()) {
+    if (old == null || !key.saved().isSealed() || key.isMultiDay()) {
       replacement.run();
       return CompletableFuture.completedFuture(true);
     }
@@ -334,7 +373,7 @@ public final class TableStore {
   private void putTable(Map<TableKey, StoredTable> tablesByKey, StoredTable table) {
     Optional.ofNullable(tablesByKey.get(table.getId().key())).ifPresent(this::deleteTable);
     tablesByKey.put(table.getId().key(), table);
-    changeCount++;
+    changeListener.accept(table.getId().key());
   }
 
   private List<StoredTable> readDirectory() throws IOException {

@@ -17,6 +17,7 @@ import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.serving.exchange.ChunkStore;
 import com.caravel.adrollup.serving.exchange.SourceOutput;
 import com.caravel.adrollup.serving.exchange.ValueDirectory;
+import com.caravel.adrollup.serving.lifecycle.ScanTables;
 import com.caravel.adrollup.serving.lifecycle.StoredTable;
 import com.caravel.adrollup.serving.routing.TableProtocol.Action;
 import com.caravel.adrollup.serving.routing.TableProtocol.ScanParameters;
@@ -45,7 +46,7 @@ record ScanExecution(
     TableScanner scanner,
     ReportQuery query,
     Set<Long> purgedAdvertisers,
-    List<StoredTable> tables,
+    ScanTables tables,
     List<PartialResult> deltas,
     long searchId,
     Cancellation cancellation,
@@ -124,10 +125,10 @@ record ScanExecution(
 
   /** Runs on a worker. */
   private CompletableFuture<PartialResult> computeGroups(GroupSelection selection, Job job) {
-    List<TableRead> reads = new ArrayList<>();
+    List<StoredTable> acquired = new ArrayList<>();
     return Futures.invokeSafely(
             () -> {
-              acquireTables(reads);
+              List<TableRead> reads = acquireReads(acquired);
               return scanner
                   .computeGroups(query, selection, reads, deltas, searchId, job)
                   .thenApply(
@@ -139,18 +140,17 @@ record ScanExecution(
                                   groups.getStats().getTotalRowCount(),
                                   groups.getStats().byteCount())));
             })
-        .whenComplete((_, _) -> releaseTables(reads));
+        .whenComplete((_, _) -> acquired.forEach(StoredTable::release));
   }
 
   /** Runs on a worker. Beyond {@code maxCount} hashes, it omits them all. */
   private SourceOutput hashValues(int keyIndex, int maxCount) {
-    List<TableRead> reads = new ArrayList<>();
+    List<StoredTable> acquired = new ArrayList<>();
     Optional<long[]> stored;
     try {
-      acquireTables(reads);
-      stored = scanner.hashValues(query, keyIndex, reads, maxCount);
+      stored = scanner.hashValues(query, keyIndex, acquireReads(acquired), maxCount);
     } finally {
-      releaseTables(reads);
+      acquired.forEach(StoredTable::release);
     }
     LongStream added =
         deltas.stream()
@@ -166,15 +166,11 @@ record ScanExecution(
             .withOmittedGroupCount(hashes.isPresent() ? 0 : 1));
   }
 
-  /** Adds a read of each table to {@code reads}, which the caller releases even after a failure. */
-  private void acquireTables(List<TableRead> reads) {
+  /** Adds the tables to {@code acquired}, which the caller releases even after a failure. */
+  private List<TableRead> acquireReads(List<StoredTable> acquired) {
     Long advertiser = query.advertiser();
     LongPredicate advertisers =
         advertiser == null ? id -> !purgedAdvertisers.contains(id) : id -> id == advertiser;
-    tables.forEach(table -> reads.add(new TableRead(table.acquire(), advertisers)));
-  }
-
-  private void releaseTables(List<TableRead> reads) {
-    tables.subList(0, reads.size()).forEach(StoredTable::release);
+    return tables.acquireReads(query, advertisers, acquired);
   }
 }

@@ -12,6 +12,7 @@ import com.caravel.adrollup.query.report.GroupOperation;
 import com.caravel.adrollup.serving.exchange.ChunkStore;
 import com.caravel.adrollup.serving.exchange.SourceOutput;
 import com.caravel.adrollup.serving.lifecycle.DayCoverage;
+import com.caravel.adrollup.serving.lifecycle.ScanTables;
 import com.caravel.adrollup.serving.lifecycle.StoredTable;
 import com.caravel.adrollup.serving.lifecycle.TableStore;
 import com.caravel.adrollup.serving.placement.TableKey;
@@ -158,9 +159,10 @@ final class TableServer {
       return CompletableFuture.completedFuture(Message.of(new ScanResponse(unconfirmedDays)));
     }
     tables.forEach(store::recordRead);
+    ScanTables readable = store.findAlternatives(tables);
     scanCount += tables.isEmpty() ? 0 : 1;
     return chunks
-        .consumeChunks(scan.input().chunks(), parts -> runScan(scan, tables, parts, running))
+        .consumeChunks(scan.input().chunks(), parts -> runScan(scan, readable, parts, running))
         .thenCompose(
             output ->
                 SourceOutput.CODEC.encodeValue(
@@ -193,10 +195,7 @@ final class TableServer {
   }
 
   private CompletableFuture<SourceOutput> runScan(
-      TableScan scan,
-      List<StoredTable> tables,
-      List<PartialResult> fetchedParts,
-      RunningScan running) {
+      TableScan scan, ScanTables tables, List<PartialResult> fetchedParts, RunningScan running) {
     ReportQuery query = scan.request().query();
     ScanParameters parameters = scan.request().parameters();
     return Futures.collectAll(

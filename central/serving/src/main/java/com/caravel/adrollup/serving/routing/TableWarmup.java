@@ -9,6 +9,7 @@ import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.WarmupQueries;
 import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.serving.exchange.SourceOutput;
+import com.caravel.adrollup.serving.lifecycle.ScanTables;
 import com.caravel.adrollup.serving.lifecycle.StoredTable;
 import com.caravel.adrollup.serving.lifecycle.TableManifest;
 import com.caravel.adrollup.serving.lifecycle.TableStore;
@@ -123,7 +124,7 @@ final class TableWarmup {
             scanner,
             request.query(),
             Set.of(),
-            tables,
+            new ScanTables(tables),
             deltas,
             TableScanner.NO_SEARCH,
             new Cancellation(),
