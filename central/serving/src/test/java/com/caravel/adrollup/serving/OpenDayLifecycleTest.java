@@ -293,6 +293,27 @@ class OpenDayLifecycleTest {
   }
 
   @Test
+  void aReportByPublisherReadsMoreOfADividedCubeBeforeTheShardsAnswer() {
+    cluster.changeSettings(
+        settings -> settings.with("store_segment_rows", "16000"), Retention.KEEP_ALL);
+    cluster.foldEvents(createEvents(16_000));
+    settleTables();
+    cluster.foldEvents(createEvents(3_600), _ -> true, cluster.simulation.getTimeMs());
+    cluster
+        .listRunningNodes()
+        .forEach(name -> cluster.simulation.await(cluster.getNode(name).store().compact()));
+    ObjectNode byCampaign = createRequest(LARGE);
+    byCampaign.putArray("group_by").add("campaign");
+
+    assertThat(ServingCluster.countServingRows(checkReport(LARGE))).isPositive();
+    assertThat(ServingCluster.countServingRows(cluster.checkRequest(COORDINATOR, byCampaign)))
+        .isZero();
+    assertThat(ServingCluster.countServingRows(checkReport(LARGE)))
+        .as("the rows of tables after a negotiation")
+        .isPositive();
+  }
+
+  @Test
   void everyReportReadsTablesDuringAndAfterAReplay() {
     cluster.changeSettings(
         settings -> settings.with("store_segment_rows", "16000"), Retention.KEEP_ALL);

@@ -2,6 +2,7 @@ package com.caravel.adrollup.store;
 
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,8 +66,13 @@ public interface SavedRows {
   /** Returns the flushed bodies of {@code range}, as raw rows without retractions. */
   ScanSource selectBodies(SavedRange range);
 
-  /** Returns the winners that were saved from {@code cutoffMs} on. They add up to real events. */
-  ScanSource selectLaterWinners(long cutoffMs);
+  /**
+   * Returns the winners that were saved from their day's cutoff on. They add up to real events. One
+   * request for several days reads the unflushed rows once.
+   *
+   * @param cutoffsByDay maps the start of each requested UTC day to its cutoff
+   */
+  ScanSource selectLaterWinners(LongUnaryOperator cutoffsByDay);
 
   /** Returns false only if {@code advertiser} has no superseded body on a day. */
   boolean mayHaveSupersededBodies(long advertiser, long dayStartMs);

@@ -50,6 +50,37 @@ class CutoffCompactionTest {
   }
 
   @Test
+  void partitionsOnOppositeSidesOfTheCutoffThatBothSpanStayApart() {
+    StoreFixture fixture =
+        new StoreFixture(
+            1,
+            Settings.DEFAULTS
+                .with(StoreSettings.SEGMENT_ROWS.key(), "32000")
+                .with(StoreSettings.ROLLUP_MIN_ROWS.key(), "1"));
+    long cutoffMs = (fixture.getSimulation().getTimeMs() / PERIOD_MS + 1) * PERIOD_MS;
+    fixture.getSimulation().runFor(PERIOD_MS + STEP_MS);
+    // Five rows on the other side are too few for segments of their own.
+    for (int laterRowCount : List.of(5, 995)) {
+      List<Event> events =
+          IntStream.range(0, 1_000)
+              .mapToObj(
+                  index ->
+                      Event.builder(laterRowCount + "-" + index, cutoffMs, EventType.IMPRESSION, 7)
+                          .build()
+                          .withSavedAtMs(index < laterRowCount ? cutoffMs : cutoffMs - 1))
+              .toList();
+      fixture.await(
+          fixture
+              .getStore()
+              .fold(List.of(EventBatch.of(events)), Coverage.EMPTY, Map.of("us-east", cutoffMs)));
+      fixture.await(fixture.getStore().flush());
+    }
+    fixture.getSimulation().runFor(PERIOD_MS);
+
+    assertThat(countDividedRows(fixture, cutoffMs)).isEqualTo(10);
+  }
+
+  @Test
   void aFlushKeepsReplayedRowsApartFromFreshOnes() {
     StoreFixture fixture =
         new StoreFixture(1, Settings.DEFAULTS.with(StoreSettings.SEGMENT_ROWS.key(), "4000"));

@@ -3,6 +3,7 @@ package com.caravel.adrollup.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.function.LongUnaryOperator;
 import com.caravel.adrollup.model.event.ConflictOrder;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
@@ -180,10 +181,13 @@ class SavedRowsTest {
       SavedRows rows, List<Event> events, long cutoffMs, SplittableRandom random) {
     Set<Event> winners = new HashSet<>(selectBest(events, Event::getIdentity));
     ScanRequest request = createRequest(random);
-    assertThat(StoreModel.aggregateScans(rows.selectLaterWinners(cutoffMs), request))
-        .as("later winners of cutoffMs=%d, %s", cutoffMs, request)
+    long oddDayCutoffMs = random.nextBoolean() ? cutoffMs : drawCutoffMs(STEP_COUNT, random);
+    LongUnaryOperator cutoffsByDay =
+        dayStartMs -> dayStartMs / Grain.DAY.getWidthMs() % 2 == 0 ? cutoffMs : oddDayCutoffMs;
+    assertThat(StoreModel.aggregateScans(rows.selectLaterWinners(cutoffsByDay), request))
+        .as("later winners of cutoffMs=%d, oddDayCutoffMs=%d, %s", cutoffMs, oddDayCutoffMs, request)
         .isEqualTo(
-            sumBodies(winners.stream().filter(event -> event.savedAtMs() >= cutoffMs), request));
+            sumBodies(winners.stream().filter(event -> event.savedAtMs() >= cutoffsByDay.applyAsLong(Grain.DAY.getCellStart(event.eventTimeMs()))), request));
     Map<List<Object>, BigInteger> superseded =
         sumBodies(
             listBodies(events, new SavedRange(SavedRange.START_MS, cutoffMs))

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.routing;
 
+import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.ShardPlan;
 import com.caravel.adrollup.engine.result.GroupSelection;
@@ -56,6 +57,7 @@ record ShardRows(
                     index,
                     snapshot,
                     TablePlan.getAdvertiser(query),
+                    !TableSlot.fitsSummary(query),
                     TablePlan.getWholeCells(query),
                     spans,
                     stripe))

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.routing;
 
+import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.session.ShardRequest;
@@ -157,9 +158,10 @@ final class TableNegotiation {
     if (indexesBySpan.isEmpty()) {
       return CompletableFuture.completedFuture(true);
     }
-    // The filters can be large, and the operation does not read them.
+    // The filters can be large, and the operation only asks whether the report reads inventory.
     ReportQuery emptyQuery =
-        ReportQuery.builder(query.fromMs(), query.toMs()).advertiser(query.advertiser()).build();
+        ReportQuery.builder(query.fromMs(), query.toMs()).advertiser(query.advertiser())
+            .groupBy(TableSlot.fitsSummary(query) ? List.of() : List.of(new DimensionKey(Dimension.PLACEMENT))).build();
     return route
         .session()
         .callAllTargets(

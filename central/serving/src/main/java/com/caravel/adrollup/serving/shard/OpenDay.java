@@ -46,7 +46,10 @@ record OpenDay(long dayStartMs, long latestCutoffMs, List<Range> ranges) {
    * The shards' cubes of a day take about as long as the inverse of this share of its rows read
    * raw.
    */
-  private static final int RAW_SHARE_DIVISOR = 256;
+  private static final int RAW_SHARE_DIVISOR = 64;
+
+  /** The same for a report by publisher or placement, whose cubes have far more rows, if any. */
+  private static final int INVENTORY_RAW_SHARE_DIVISOR = 4;
 
   static OpenDay createEmpty(long dayStartMs) {
     return new OpenDay(dayStartMs, SavedRange.START_MS, List.of());
@@ -59,7 +62,7 @@ record OpenDay(long dayStartMs, long latestCutoffMs, List<Range> ranges) {
    * read {@code maxDividedRows}.
    */
   Optional<RowDigest> findDigest(
-      SavedRows rows, long advertiser, long cutoffMs, long maxDividedRows) {
+      SavedRows rows, long advertiser, long cutoffMs, long maxDividedRows, boolean readsInventory) {
     List<Range> earlier = listRanges(new SavedRange(SavedRange.START_MS, cutoffMs));
     long advertiserRowCount =
         earlier.stream()
@@ -68,8 +71,9 @@ record OpenDay(long dayStartMs, long latestCutoffMs, List<Range> ranges) {
     double share =
         (double) advertiserRowCount
             / Math.max(1, earlier.stream().mapToLong(range -> range.total.rowCount()).sum());
+    int divisor = readsInventory ? INVENTORY_RAW_SHARE_DIVISOR : RAW_SHARE_DIVISOR;
     return share * (double) rows.countDividedRows(dayStartMs, cutoffMs)
-                <= (double) Math.max(maxDividedRows, advertiserRowCount / RAW_SHARE_DIVISOR)
+                <= (double) Math.max(maxDividedRows, advertiserRowCount / divisor)
             && rows.computeChecksum(dayStartMs, cutoffMs) == getEndChecksum(earlier)
             && !rows.hasUnflushedBodies(advertiser, dayStartMs, cutoffMs)
         ? Optional.of(

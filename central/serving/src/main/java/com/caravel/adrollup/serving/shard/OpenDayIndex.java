@@ -36,18 +36,20 @@ final class OpenDayIndex {
   private static final int MARGIN_INTERVAL_COUNT = 2;
 
   /**
-   * The shards' cubes are faster than tables with more raw rows than this share of a full segment,
-   * as a divisor.
+   * A report may always read this share of a full segment raw, as a divisor. Ordinary compaction
+   * must stay far below it, because one replica's refusal sends the day to all shards.
    */
-  private static final int DIVIDED_ROWS_DIVISOR = 64;
+  private static final int DIVIDED_ROWS_DIVISOR = 16;
 
   private static final int MIN_DIVIDED_ROWS = 1_000;
 
-  /** Reports wait for the division of segments of up to this many times those rows. */
-  private static final int AWAITED_DIVISION_FACTOR = 16;
+  /** Reports wait for the division of up to this share of a full segment, as a divisor. */
+  private static final int AWAITED_DIVISION_DIVISOR = 4;
+
+  private static final int MIN_AWAITED_ROWS = 16_000;
 
   /** An update divides up to this many times those rows for the reports that it has refused. */
-  private static final int REQUESTED_DIVISION_FACTOR = 256;
+  private static final int REQUESTED_DIVISION_FACTOR = 16;
 
   /** The latest cutoff of a day that reports could use, and the latest that was not divided. */
   private record Demand(long dividedMs, long undividedMs) {
@@ -122,7 +124,7 @@ final class OpenDayIndex {
    * cutoffMs}, unless the snapshot's differ from the indexed ones. Thread-safe; it may read files.
    */
   Optional<RowDigest> findDigest(
-      StoreSnapshot snapshot, long dayStartMs, long advertiser, long cutoffMs) {
+      StoreSnapshot snapshot, long dayStartMs, long advertiser, long cutoffMs, boolean readsInventory) {
     State current = state;
     OpenDay day = getDay(current.daysByStart, dayStartMs);
     // Merges ignore a cutoff that is no longer kept, so checking one would read many rows.
@@ -130,7 +132,7 @@ final class OpenDayIndex {
             && hasLocalRows(snapshot, dayStartMs)
             && !snapshot.getRetention().isPurged(advertiser)
             && isDivided(snapshot.getSavedRows(), dayStartMs, cutoffMs)
-        ? day.findDigest(snapshot.getSavedRows(), advertiser, cutoffMs, getMaxDividedRows())
+        ? day.findDigest(snapshot.getSavedRows(), advertiser, cutoffMs, getMaxDividedRows(), readsInventory)
         : Optional.empty();
   }
 
@@ -141,7 +143,7 @@ final class OpenDayIndex {
   private boolean isDivided(SavedRows rows, long dayStartMs, long cutoffMs) {
     boolean isDivided =
         rows.countUndividedRows(dayStartMs, cutoffMs)
-            <= AWAITED_DIVISION_FACTOR * getMaxDividedRows();
+            <= getMaxAwaitedRows();
     demandsByDay.merge(
         dayStartMs,
         isDivided
@@ -160,12 +162,18 @@ final class OpenDayIndex {
       if (demand != null
           && demand.undividedMs > demand.dividedMs
           && rows.countUndividedRows(dayStartMs, demand.undividedMs)
-              <= REQUESTED_DIVISION_FACTOR * getMaxDividedRows()) {
+              <= REQUESTED_DIVISION_FACTOR * getMaxAwaitedRows()) {
         var _ = rows.computeChecksum(dayStartMs, demand.undividedMs);
       }
     } catch (CorruptStoreException e) {
       LOGGER.debug("Dividing dayStartMs={} failed: {}", dayStartMs, e.toString());
     }
+  }
+
+  private long getMaxAwaitedRows() {
+    return Math.max(
+        MIN_AWAITED_ROWS,
+        environment.settings().get(StoreSettings.SEGMENT_ROWS) / AWAITED_DIVISION_DIVISOR);
   }
 
   private long getMaxDividedRows() {

@@ -172,12 +172,12 @@ public final class SealIndex {
    * Returns the digest of the rows of {@code advertiser} that the snapshot leaves to the tables of
    * {@code span}, or nothing if they are not indexed, or the day has expired. Thread-safe.
    */
-  Optional<RowDigest> findDigest(StoreSnapshot snapshot, long advertiser, TableSpan span) {
+  Optional<RowDigest> findDigest(StoreSnapshot snapshot, long advertiser, TableSpan span, boolean readsInventory) {
     long dayStartMs = span.dayStartMs();
     if (dayStartMs < snapshot.getRetention().rawFloorMs()) {
       return Optional.empty();
     } else if (span.cutoffMs() < TableSpan.PREVIOUS_SEAL_CUTOFF_MS) {
-      return openDays.findDigest(snapshot, dayStartMs, advertiser, span.cutoffMs());
+      return openDays.findDigest(snapshot, dayStartMs, advertiser, span.cutoffMs(), readsInventory);
     }
     SealedRows rows = snapshot.getSealedRows();
     Seal seal =

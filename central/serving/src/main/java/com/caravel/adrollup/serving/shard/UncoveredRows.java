@@ -11,7 +11,10 @@ import com.caravel.adrollup.store.ScanSource;
 import com.caravel.adrollup.store.SealedRows;
 import com.caravel.adrollup.store.StoreSnapshot;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -42,12 +45,14 @@ public record UncoveredRows(
    *
    * @param advertiser {@link TableSlot#ALL_ADVERTISERS} gives the digests of whole seals, and
    *     allows no cutoff
+   * @param readsInventory whether the report reads publisher or placement
    * @param range whole quarter hours
    */
   public static UncoveredRows selectRows(
       SealIndex index,
       StoreSnapshot snapshot,
       long advertiser,
+      boolean readsInventory,
       TimeRange range,
       List<TableSpan> spans,
       DayStripe stripe) {
@@ -55,6 +60,8 @@ public record UncoveredRows(
     List<Long> unconfirmedDays = new ArrayList<>();
     List<Long> changedDays = new ArrayList<>();
     List<TimeRange> unsealedRanges = new ArrayList<>();
+    Map<Long, Long> cutoffsByDay = new HashMap<>();
+    List<TimeRange> openRanges = new ArrayList<>();
     List<ScanSource> signedRows = new ArrayList<>();
     List<ScanSource> addedRows = new ArrayList<>();
     SealedRows sealedRows = snapshot.getSealedRows();
@@ -66,11 +73,12 @@ public record UncoveredRows(
       long day = span.dayStartMs();
       (advertiser == TableSlot.ALL_ADVERTISERS
               ? findSealDigest(snapshot, day)
-              : index.findDigest(snapshot, advertiser, span))
+              : index.findDigest(snapshot, advertiser, span, readsInventory))
           .ifPresentOrElse(digest -> digestsByDay.put(day, digest), () -> unconfirmedDays.add(day));
       if (span.cutoffMs() < TableSpan.PREVIOUS_SEAL_CUTOFF_MS) {
         SavedRows rows = snapshot.getSavedRows();
-        addedRows.add(new RangeSource(rows.selectLaterWinners(span.cutoffMs()), List.of(times)));
+        cutoffsByDay.put(day, span.cutoffMs());
+        openRanges.add(times);
         if (rows.mayHaveSupersededBodies(advertiser, day)) {
           changedDays.add(day);
           signedRows.add(
@@ -88,6 +96,14 @@ public record UncoveredRows(
           addedRows.add(new RangeSource(sealedRows.selectUnsealedRows(), List.of(times)));
         }
       }
+    }
+    if (!openRanges.isEmpty()) {
+      addedRows.add(
+          new RangeSource(
+              snapshot
+                  .getSavedRows()
+                  .selectLaterWinners(day -> Objects.requireNonNull(cutoffsByDay.get(day))),
+              RangeSource.joinRanges(openRanges.stream())));
     }
     if (!unsealedRanges.isEmpty()) {
       signedRows.add(

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.compaction;
 
 import com.caravel.adrollup.store.SavedRange;
+import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Partition;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps partitions apart at the recent cutoffs of saving. A report that reads serving tables up to
@@ -27,8 +29,14 @@ public record CutoffGroups(long periodMs, long nowMs, long watermarkMs, int minR
   /** A flush's part has at least this share of {@code minRowCount}, as a divisor. */
   private static final int FLUSHED_PART_DIVISOR = 8;
 
-  private record Key(long period, boolean spansCutoff) {
-    static final Key SMALL = new Key(Long.MIN_VALUE, false);
+  /**
+   * A partition that spans a cutoff is alone in its set. Most of its rows are usually on one side,
+   * and reports read only the others raw. A merge of two could have half of its rows on each.
+   *
+   * @param spanningFile is that of the first segment of such a partition, and is else null
+   */
+  private record Key(long period, @Nullable DataFile spanningFile) {
+    static final Key SMALL = new Key(Long.MIN_VALUE, null);
   }
 
   /** Returns the sets of {@code partitions} within which jobs may be selected. */
@@ -84,7 +92,7 @@ public record CutoffGroups(long periodMs, long nowMs, long watermarkMs, int minR
       periods.accept(findPeriod(segment.getMetadata().minSavedAtMs()));
       periods.accept(findPeriod(segment.getMetadata().maxSavedAtMs()));
     }
-    return new Key(periods.getMax(), periods.getMin() < periods.getMax());
+    return new Key(periods.getMax(), periods.getMin() < periods.getMax() ? partition.segments().getFirst().getFile() : null);
   }
 
   /** Returns a number that is equal for the times between two kept cutoffs. */

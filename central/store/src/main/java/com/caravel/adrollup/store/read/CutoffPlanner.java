@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.read;
 
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Selects the scans of one request of one advertiser on either side of a cutoff of saving. */
@@ -32,7 +34,7 @@ final class CutoffPlanner {
   private final ScanTranslator translator;
   private final ScanRequest request;
   private final long advertiser;
-  private final long cutoffMs;
+  private final LongUnaryOperator cutoffsByDay;
   private final ReadBuffers buffers = new ReadBuffers();
 
   /** The raw scans that this planner has selected, with the codes of their own dictionaries. */
@@ -47,11 +49,11 @@ final class CutoffPlanner {
     }
   }
 
-  CutoffPlanner(StoreView view, ScanTranslator translator, ScanRequest request, long cutoffMs) {
+  CutoffPlanner(StoreView view, ScanTranslator translator, ScanRequest request, LongUnaryOperator cutoffsByDay) {
     this.view = view;
     this.translator = translator;
     this.request = request;
-    this.cutoffMs = cutoffMs;
+    this.cutoffsByDay = cutoffsByDay;
     advertiser = Objects.requireNonNull(request.advertiser(), "request.advertiser");
   }
 
@@ -75,7 +77,7 @@ final class CutoffPlanner {
   List<Scan> planSupersededBodies() {
     for (Segment segment : Partition.listSegments(listPartitions())) {
       SavedTimeIndex index = segment.getSavedTimeIndex();
-      if (index.hasSupersededRows() && index.hasEarlierRows(cutoffMs)) {
+      if (index.hasSupersededRows() && index.hasEarlierRows(getCutoffMs(segment))) {
         for (DividedScan divided : divideSections(segment, Sections::listSupersededSections)) {
           TableScan scan = divided.scan();
           BitSet rows = divided.selectEarlierRows();
@@ -105,6 +107,7 @@ final class CutoffPlanner {
     boolean hasEarlierRows = false;
     boolean hasLaterRows = false;
     for (Segment segment : partition.segments()) {
+      long cutoffMs = getCutoffMs(segment);
       hasEarlierRows |= segment.getSavedTimeIndex().hasEarlierRows(cutoffMs);
       hasLaterRows |= segment.getSavedTimeIndex().hasLaterRows(cutoffMs);
     }
@@ -146,18 +149,30 @@ final class CutoffPlanner {
                 new DividedScan(
                     scan,
                     index.selectLaterRows(
-                        cutoffMs, scan.getFirstRow(), scan.getFirstRow() + scan.getRowCount())))
+                        getCutoffMs(segment), scan.getFirstRow(), scan.getFirstRow() + scan.getRowCount())))
         .toList();
   }
 
   private void subtractUnflushedRows(IntFunction<IntStream> sectionLister) {
     for (MemtableView memtable : view.listMemtables()) {
-      listSections(memtable.getDictionary(), sectionLister)
-          .forEach(
-              id ->
-                  memtable.subtractEarlierRows(
-                      id, request.fromMs(), request.toMs(), cutoffMs, scans));
+      if (!memtable.overlapsRange(request.fromMs(), request.toMs())) {
+        continue;
+      }
+      int[] sectionIds = listSections(memtable.getDictionary(), sectionLister).toArray();
+      long endMs = Math.min(request.toMs(), memtable.getMaxTimeMs() + 1);
+      for (long fromMs = Math.max(request.fromMs(), memtable.getMinTimeMs()); fromMs < endMs; ) {
+        long toMs = Math.min(endMs, Grain.DAY.getCellEnd(fromMs));
+        long cutoffMs = cutoffsByDay.applyAsLong(Grain.DAY.getCellStart(fromMs));
+        for (int sectionId : sectionIds) {
+          memtable.subtractEarlierRows(sectionId, fromMs, toMs, cutoffMs, scans);
+        }
+        fromMs = toMs;
+      }
     }
+  }
+
+  private long getCutoffMs(Segment segment) {
+    return cutoffsByDay.applyAsLong(Grain.DAY.getCellStart(segment.getMetadata().minTimeMs()));
   }
 
   private IntStream listSections(Dictionary dictionary, IntFunction<IntStream> sectionLister) {

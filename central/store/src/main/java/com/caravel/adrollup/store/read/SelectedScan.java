@@ -9,78 +9,23 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
 
 /**
- * Some rows of a raw, time-ordered scan, which may count with the opposite sign. It stores ranges
- * of rows, so a selection of nearly all rows takes little memory.
+ * Some rows of a raw, time-ordered scan, which may count with the opposite sign. A read may
+ * overwrite its target beyond the requested rows.
  *
- * @param firstPosition the position in {@code ranges} of the source's row 0
+ * @param firstPosition the position in {@code positions} of the source's row 0
  * @param firstIndex the number of selected positions before this scan's row 0
  */
 record SelectedScan(
     Scan source,
-    Ranges ranges,
+    RankedBitSet positions,
     int firstPosition,
     int firstIndex,
     int rowCount,
     boolean isRetraction)
     implements Scan {
-  /** Ascending positions, as ranges of consecutive ones. */
-  static final class Ranges {
-    private final int[] startPositions;
-
-    /** The number of positions before each range, and then that of all. */
-    private final int[] startIndexes;
-
-    private Ranges(BitSet positions) {
-      IntStream.Builder starts = IntStream.builder();
-      IntStream.Builder indexes = IntStream.builder().add(0);
-      int count = 0;
-      for (int start = positions.nextSetBit(0); start >= 0; ) {
-        int end = positions.nextClearBit(start);
-        count += end - start;
-        starts.add(start);
-        indexes.add(count);
-        start = positions.nextSetBit(end);
-      }
-      startPositions = starts.build().toArray();
-      startIndexes = indexes.build().toArray();
-    }
-
-    private int getPosition(int index) {
-      int range = findFloor(startIndexes, index);
-      return startPositions[range] + index - startIndexes[range];
-    }
-
-    private int countPositionsBefore(int position) {
-      int range = findFloor(startPositions, position);
-      return range < 0
-          ? 0
-          : Math.min(
-              startIndexes[range + 1], startIndexes[range] + position - startPositions[range]);
-    }
-
-    /** Copies count elements from the array window, which starts at the position of startIndex. */
-    private void gatherElements(Object window, int startIndex, int count, Object target) {
-      int range = findFloor(startIndexes, startIndex);
-      int windowStart = getPosition(startIndex);
-      for (int index = startIndex; index < startIndex + count; range++) {
-        int length = Math.min(startIndexes[range + 1], startIndex + count) - index;
-        int position = startPositions[range] + index - startIndexes[range];
-        System.arraycopy(window, position - windowStart, target, index - startIndex, length);
-        index += length;
-      }
-    }
-
-    private static int findFloor(int[] ascending, int value) {
-      int index = Arrays.binarySearch(ascending, value);
-      return index >= 0 ? index : -index - 2;
-    }
-  }
-
   /**
    * Adds a scan of the {@code selectedRows} of {@code source} to {@code target}, if there are any.
    */
@@ -89,7 +34,7 @@ record SelectedScan(
     if (rowCount == source.getRowCount() && isRetraction == source.isRetraction()) {
       target.add(source);
     } else if (rowCount > 0) {
-      target.add(new SelectedScan(source, new Ranges(selectedRows), 0, 0, rowCount, isRetraction));
+      target.add(new SelectedScan(source, new RankedBitSet(selectedRows), 0, 0, rowCount, isRetraction));
     }
   }
 
@@ -167,7 +112,7 @@ record SelectedScan(
       if (count > 0) {
         parts.add(
             new SelectedScan(
-                part, ranges, firstPosition + sourceRow, firstIndex + row, count, isRetraction));
+                part, positions, firstPosition + sourceRow, firstIndex + row, count, isRetraction));
       }
       sourceRow += part.getRowCount();
     }
@@ -181,65 +126,81 @@ record SelectedScan(
 
   @Override
   public void readTimesMs(ReadBuffers buffers, int startRow, int count, long[] target) {
-    readColumn(
-        startRow,
-        count,
-        target,
-        long[]::new,
-        (row, length, window) -> source.readTimesMs(buffers, row, length, window));
+    var _ =
+        readLongs(
+            startRow,
+            count,
+            target,
+            (row, length, window) -> {
+              source.readTimesMs(buffers, row, length, window);
+              return Long.SIZE;
+            });
   }
 
   @Override
   public void readTupleCodes(
       ReadBuffers buffers, DimensionGroup group, int startRow, int count, int[] target) {
-    readColumn(
+    readInts(
         startRow,
         count,
         target,
-        int[]::new,
         (row, length, window) -> source.readTupleCodes(buffers, group, row, length, window));
   }
 
   @Override
   public void readTypeCodes(ReadBuffers buffers, int startRow, int count, int[] target) {
-    readColumn(
+    readInts(
         startRow,
         count,
         target,
-        int[]::new,
         (row, length, window) -> source.readTypeCodes(buffers, row, length, window));
   }
 
   @Override
   public int readMeasure(
       ReadBuffers buffers, Measure measure, int startRow, int count, long[] target) {
-    int[] magnitudeBits = {0};
-    readColumn(
+    return readLongs(
         startRow,
         count,
         target,
-        long[]::new,
-        (row, length, window) ->
-            magnitudeBits[0] = source.readMeasure(buffers, measure, row, length, window));
-    return magnitudeBits[0];
+        (row, length, window) -> source.readMeasure(buffers, measure, row, length, window));
   }
 
-  /** One of the source's read methods, for the array type A. */
-  private interface ColumnReader<A> {
-    void readRows(int startRow, int count, A target);
+  private interface IntReader {
+    void readRows(int startRow, int count, int[] target);
   }
 
-  private <A> void readColumn(
-      int startRow, int count, A target, IntFunction<A> allocator, ColumnReader<A> reader) {
+  private interface LongReader {
+    /** Returns the bit count of {@link Scan#readMeasure}. */
+    int readRows(int startRow, int count, long[] target);
+  }
+
+  private void readInts(int startRow, int count, int[] target, IntReader reader) {
+    if (count > 0) {
+      int sourceRow = toSourceRow(startRow);
+      int length = toSourceRow(startRow + count - 1) + 1 - sourceRow;
+      int[] window = length <= target.length ? target : new int[length];
+      reader.readRows(sourceRow, length, window);
+      if (length > count) {
+        positions.compressInts(window, firstPosition + sourceRow, count, target);
+      }
+    }
+  }
+
+  private int readLongs(int startRow, int count, long[] target, LongReader reader) {
     if (count == 0) {
-      return;
+      return 0;
     }
-    int length = countSourceRows(startRow, count);
-    A window = length == count ? target : allocator.apply(length);
-    reader.readRows(toSourceRow(startRow), length, window);
-    if (length != count) {
-      ranges.gatherElements(window, firstIndex + startRow, count, target);
+    int sourceRow = toSourceRow(startRow);
+    int length = toSourceRow(startRow + count - 1) + 1 - sourceRow;
+    long[] window = length <= target.length ? target : new long[length];
+    int magnitudeBits = reader.readRows(sourceRow, length, window);
+    if (length > count && magnitudeBits == 0) {
+      Arrays.fill(target, 0, count, 0);
+    } else if (length > count) {
+      positions.compressLongs(window, firstPosition + sourceRow, count, target);
     }
+    return magnitudeBits;
   }
 
   private int countSourceRows(int startRow, int count) {
@@ -247,10 +208,10 @@ record SelectedScan(
   }
 
   private int toSourceRow(int row) {
-    return ranges.getPosition(firstIndex + row) - firstPosition;
+    return positions.getPosition(firstIndex + row) - firstPosition;
   }
 
   private int countRowsBefore(int sourceRow) {
-    return ranges.countPositionsBefore(firstPosition + sourceRow) - firstIndex;
+    return positions.countPositionsBefore(firstPosition + sourceRow) - firstIndex;
   }
 }

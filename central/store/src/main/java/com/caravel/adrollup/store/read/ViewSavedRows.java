@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -127,9 +128,9 @@ record ViewSavedRows(StoreView view, ScanTranslator translator, KnownDigests kno
   }
 
   @Override
-  public ScanSource selectLaterWinners(long cutoffMs) {
+  public ScanSource selectLaterWinners(LongUnaryOperator cutoffsByDay) {
     return new Selection(
-        view, request -> new CutoffPlanner(view, translator, request, cutoffMs).planLaterWinners());
+        view, request -> new CutoffPlanner(view, translator, request, cutoffsByDay).planLaterWinners());
   }
 
   @Override
@@ -150,7 +151,7 @@ record ViewSavedRows(StoreView view, ScanTranslator translator, KnownDigests kno
   public ScanSource selectSupersededBodies(long cutoffMs) {
     return new Selection(
         view,
-        request -> new CutoffPlanner(view, translator, request, cutoffMs).planSupersededBodies());
+        request -> new CutoffPlanner(view, translator, request, _ -> cutoffMs).planSupersededBodies());
   }
 
   private static void addRun(
