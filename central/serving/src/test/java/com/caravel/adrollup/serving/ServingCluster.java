@@ -46,6 +46,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -93,10 +94,12 @@ final class ServingCluster {
   private List<Event> winningEvents = List.of();
   private Topology topology;
 
-  /** An answer under this watermark has all folded events. */
   private final AdvertiserZones zones;
 
-  private long latestWatermarkMs = Long.MIN_VALUE;
+  /** The number of sent events after the last fold of each highest watermark so far. */
+  private final NavigableMap<Long, Integer> eventCountsByWatermark = new TreeMap<>();
+
+  private int earlierAnswerCount;
 
   ServingCluster(long seed, int shardCount, Settings settings) {
     this(seed, shardCount, settings, 1 << 20);
@@ -171,7 +174,11 @@ final class ServingCluster {
   void foldEvents(List<Event> events, Predicate<String> isSelected, long watermarkMs) {
     sentEvents.addAll(events);
     winningEvents = ReferenceEvaluator.deduplicateEvents(sentEvents);
-    latestWatermarkMs = watermarkMs;
+    eventCountsByWatermark.put(
+        eventCountsByWatermark.isEmpty()
+            ? watermarkMs
+            : Math.max(watermarkMs, eventCountsByWatermark.lastKey()),
+        sentEvents.size());
     EventBatch batch = EventBatch.of(events);
     runOnNodes(
         isSelected,
@@ -271,8 +278,9 @@ final class ServingCluster {
   }
 
   /**
-   * Returns the JSON answer to {@code request} on {@code nodeName}. If that has skipped the shards
-   * under a watermark from before the last fold, it returns the answer of half a second later.
+   * Returns the JSON answer to {@code request} on {@code nodeName}, which has all folded events. An
+   * answer that has skipped the shards under an earlier watermark must equal the reference at that
+   * watermark, and is replaced by the one of half a second later.
    */
   ObjectNode executeRequest(String nodeName, JsonNode request) {
     long skipCount = countSkips(nodeName);
@@ -280,11 +288,23 @@ final class ServingCluster {
     Timestamp watermark = report.completeness().watermark();
     if (countSkips(nodeName) > skipCount
         && watermark != null
-        && watermark.epochMs() < latestWatermarkMs) {
+        && watermark.epochMs() < eventCountsByWatermark.lastKey()) {
+      assertThat(eventCountsByWatermark).containsKey(watermark.epochMs());
+      int eventCount = Objects.requireNonNull(eventCountsByWatermark.get(watermark.epochMs()));
+      checkRows(
+          request,
+          formatReport(report),
+          ReferenceEvaluator.deduplicateEvents(sentEvents.subList(0, eventCount)));
+      earlierAnswerCount++;
       simulation.runFor(MAX_SEAL_STATUS_AGE_MS);
       report = runReport(nodeName, request);
     }
     return formatReport(report);
+  }
+
+  /** Returns how many answers {@link #executeRequest} has checked at an earlier watermark. */
+  int getEarlierAnswerCount() {
+    return earlierAnswerCount;
   }
 
   Report runReport(String nodeName, JsonNode request) {
@@ -314,14 +334,18 @@ final class ServingCluster {
     assertThat((Object) answer.deepCopy().remove(varyingFields))
         .as("request=%s", request)
         .isEqualTo(shardAnswer.remove(varyingFields));
-    ReferenceReport expected = new ReferenceReport(request, Map.of(), topology.schema());
-    winningEvents.forEach(expected::addEvent);
     if (!request.has("compare")) {
-      assertThat(RowComparison.findDifference(expected.getRows(), answer.path("rows")))
-          .as("request=%s", request)
-          .isEmpty();
+      checkRows(request, answer, winningEvents);
     }
     return answer;
+  }
+
+  private void checkRows(JsonNode request, JsonNode answer, List<Event> winners) {
+    ReferenceReport expected = new ReferenceReport(request, Map.of(), topology.schema());
+    winners.forEach(expected::addEvent);
+    assertThat(RowComparison.findDifference(expected.getRows(), answer.path("rows")))
+        .as("request=%s, completeness=%s", request, answer.path("completeness"))
+        .isEmpty();
   }
 
   static long countServingRows(JsonNode answer) {

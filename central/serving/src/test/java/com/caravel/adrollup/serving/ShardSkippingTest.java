@@ -12,10 +12,13 @@ import com.caravel.adrollup.store.Retention;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks when a report of sealed days calls no shard, and what it then answers. */
 class ShardSkippingTest {
@@ -86,6 +89,37 @@ class ShardSkippingTest {
     cluster.simulation.runFor(ServingCluster.MAX_SEAL_STATUS_AGE_MS);
     assertThat(skipsShards(request)).isFalse();
     cluster.checkRequest(COORDINATOR, request);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void answersDuringBackfillsAndCorrectionsEqualTheReferenceAtTheirWatermarks(long seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    List<Long> advertisers = List.of(LARGE, SMALL, OTHER);
+    List<String> keys = List.of("day", "campaign", "publisher", "placement");
+    for (int step = 0; step < 6; step++) {
+      refreshStatus();
+      Event winner = ServingPropertyTest.pickElement(cluster.getWinningEvents(), random);
+      Event change =
+          random.nextBoolean()
+              ? createEvent(1_000 + step, winner.advertiser())
+              : winner.toBuilder()
+                  .setRevision(winner.revision() + 1)
+                  .setCostMicros(random.nextInt(1_000))
+                  .setVoid(random.nextBoolean())
+                  .build();
+      cluster.foldEvents(List.of(change));
+      cluster.simulation.runFor(random.nextLong(ServingCluster.MAX_SEAL_STATUS_AGE_MS / 2));
+      for (long advertiser :
+          List.of(change.advertiser(), ServingPropertyTest.pickElement(advertisers, random))) {
+        cluster.checkRequest(
+            COORDINATOR, createRequest(advertiser, ServingPropertyTest.pickElement(keys, random)));
+      }
+      cluster.sealDays();
+      cluster.waitForTables();
+    }
+
+    assertThat(cluster.getEarlierAnswerCount()).isGreaterThanOrEqualTo(3);
   }
 
   @Test

@@ -79,6 +79,26 @@ class SharedScanTest {
   }
 
   @Test
+  void differentDeltasOfOneSearchShareNoScan() throws IOException {
+    List<Event> events = Stream.generate(generator::createEvent).limit(2_000).toList();
+    try (TestTables tables = new TestTables()) {
+      List<TableRead> reads =
+          List.of(new TableRead(tables.buildTable(SPEC, events, BuildLimits.DEFAULT)));
+      for (int voidCount : List.of(0, 500, 300)) {
+        List<PartialResult> ranges = new ArrayList<>();
+        for (int range = 0; range < RANGE_COUNT; range++) {
+          // Each round decodes its own copy of the deltas.
+          PartialResult voids = TestEvents.toDeltaRows(events.subList(0, voidCount), query, -1);
+          ranges.add(fetchRange(range, reads, List.of(voids), 1));
+        }
+
+        assertThat(countEvents(ranges)).isEqualTo(2_000 - voidCount);
+        assertThat(ranges).filteredOn(groups -> groups.getStats().byteCount() > 0).hasSize(1);
+      }
+    }
+  }
+
+  @Test
   void rangesReadTheScanThatFoundTooManyGroups() throws IOException {
     List<Event> events = Stream.generate(generator::createEvent).limit(2_000).toList();
     try (TestTables tables = new TestTables()) {

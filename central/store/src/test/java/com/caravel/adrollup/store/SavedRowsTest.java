@@ -3,7 +3,6 @@ package com.caravel.adrollup.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.function.LongUnaryOperator;
 import com.caravel.adrollup.model.event.ConflictOrder;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -185,9 +185,18 @@ class SavedRowsTest {
     LongUnaryOperator cutoffsByDay =
         dayStartMs -> dayStartMs / Grain.DAY.getWidthMs() % 2 == 0 ? cutoffMs : oddDayCutoffMs;
     assertThat(StoreModel.aggregateScans(rows.selectLaterWinners(cutoffsByDay), request))
-        .as("later winners of cutoffMs=%d, oddDayCutoffMs=%d, %s", cutoffMs, oddDayCutoffMs, request)
+        .as(
+            "later winners of cutoffMs=%d, oddDayCutoffMs=%d, %s",
+            cutoffMs, oddDayCutoffMs, request)
         .isEqualTo(
-            sumBodies(winners.stream().filter(event -> event.savedAtMs() >= cutoffsByDay.applyAsLong(Grain.DAY.getCellStart(event.eventTimeMs()))), request));
+            sumBodies(
+                winners.stream()
+                    .filter(
+                        event ->
+                            event.savedAtMs()
+                                >= cutoffsByDay.applyAsLong(
+                                    Grain.DAY.getCellStart(event.eventTimeMs()))),
+                request));
     Map<List<Object>, BigInteger> superseded =
         sumBodies(
             listBodies(events, new SavedRange(SavedRange.START_MS, cutoffMs))

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.serving.routing;
 
-import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.ShardPlan;
 import com.caravel.adrollup.engine.result.GroupSelection;
@@ -13,6 +12,7 @@ import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.report.RangeSource;
 import com.caravel.adrollup.query.session.DayStripe;
+import com.caravel.adrollup.serving.placement.TableSlot;
 import com.caravel.adrollup.serving.shard.SealIndex;
 import com.caravel.adrollup.serving.shard.SourceUnion;
 import com.caravel.adrollup.serving.shard.TableSpan;

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.serving.routing;
 
-import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.serving.lifecycle.DayCoverage;
@@ -160,8 +160,13 @@ final class TableNegotiation {
     }
     // The filters can be large, and the operation only asks whether the report reads inventory.
     ReportQuery emptyQuery =
-        ReportQuery.builder(query.fromMs(), query.toMs()).advertiser(query.advertiser())
-            .groupBy(TableSlot.fitsSummary(query) ? List.of() : List.of(new DimensionKey(Dimension.PLACEMENT))).build();
+        ReportQuery.builder(query.fromMs(), query.toMs())
+            .advertiser(query.advertiser())
+            .groupBy(
+                TableSlot.fitsSummary(query)
+                    ? List.of()
+                    : List.of(new DimensionKey(Dimension.PLACEMENT)))
+            .build();
     return route
         .session()
         .callAllTargets(

@@ -2,10 +2,14 @@ package com.caravel.adrollup.serving.scan;
 
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.PartialResultCodec;
 import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.result.RowScope;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.model.query.ReportQuery;
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -29,8 +33,8 @@ final class GroupCache {
   private final SequencedMap<Key, Search> searches = new LinkedHashMap<>(16, 0.75f, true);
   private long totalBytes;
 
-  /** A node may have several slots of one report. */
-  private record Key(long searchId, List<String> tablePaths) {}
+  /** A node may have several slots of one report. Kept groups include the deltas. */
+  private record Key(long searchId, List<String> tablePaths, long deltaHash) {}
 
   /**
    * All groups of {@code selection}, which has no condition on sums.
@@ -131,11 +135,27 @@ final class GroupCache {
     maxGroupCount = Math.clamp(maxBytes / BYTES_PER_GROUP, 1, MAX_GROUP_COUNT);
   }
 
-  synchronized Search findSearch(long searchId, List<TableRead> reads) {
-    Key key = new Key(searchId, reads.stream().map(read -> read.getFile().getPath()).toList());
-    Search search = searches.computeIfAbsent(key, Search::new);
-    resizeSearch(search, Math.max(SEARCH_BYTES, search.byteCount));
-    return search;
+  Search findSearch(long searchId, List<TableRead> reads, List<PartialResult> deltas) {
+    Key key =
+        new Key(
+            searchId,
+            reads.stream().map(read -> read.getFile().getPath()).toList(),
+            hashDeltas(deltas));
+    synchronized (this) {
+      Search search = searches.computeIfAbsent(key, Search::new);
+      resizeSearch(search, Math.max(SEARCH_BYTES, search.byteCount));
+      return search;
+    }
+  }
+
+  private static long hashDeltas(List<PartialResult> deltas) {
+    HashStream64 hash = Hashing.wyhashFinal4().hashStream();
+    for (PartialResult delta : deltas) {
+      ByteBuffer encoded = PartialResultCodec.encodeResult(delta);
+      hash.putBytes(
+          encoded.array(), encoded.arrayOffset() + encoded.position(), encoded.remaining());
+    }
+    return hash.getAsLong();
   }
 
   private void resizeSearch(Search search, long byteCount) {

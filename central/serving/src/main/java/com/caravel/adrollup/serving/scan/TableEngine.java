@@ -101,7 +101,11 @@ public final class TableEngine implements TableScanner {
             searchId == NO_SEARCH || reads.isEmpty() || query.groupBy().isEmpty()
                 ? runScan(input, job)
                 : new SearchScanner(
-                        this, groupCache, groupCache.findSearch(searchId, reads), query, job)
+                        this,
+                        groupCache,
+                        groupCache.findSearch(searchId, reads, deltas),
+                        query,
+                        job)
                     .computeGroups(input));
   }
 

@@ -21,7 +21,8 @@ public interface TableScanner {
    *     sums and {@code events}. Further key columns are ignored. With them, the tables must again
    *     be the sums of some set of events.
    * @param searchId {@link #NO_SEARCH}, or a random number for the calls of one report. Calls with
-   *     the same number and tables must differ only in their selections, and may then share scans.
+   *     the same number, tables and deltas must differ only in their selections, and may then share
+   *     scans.
    */
   CompletableFuture<PartialResult> computeGroups(
       ReportQuery query,

@@ -124,7 +124,11 @@ final class OpenDayIndex {
    * cutoffMs}, unless the snapshot's differ from the indexed ones. Thread-safe; it may read files.
    */
   Optional<RowDigest> findDigest(
-      StoreSnapshot snapshot, long dayStartMs, long advertiser, long cutoffMs, boolean readsInventory) {
+      StoreSnapshot snapshot,
+      long dayStartMs,
+      long advertiser,
+      long cutoffMs,
+      boolean readsInventory) {
     State current = state;
     OpenDay day = getDay(current.daysByStart, dayStartMs);
     // Merges ignore a cutoff that is no longer kept, so checking one would read many rows.
@@ -132,7 +136,8 @@ final class OpenDayIndex {
             && hasLocalRows(snapshot, dayStartMs)
             && !snapshot.getRetention().isPurged(advertiser)
             && isDivided(snapshot.getSavedRows(), dayStartMs, cutoffMs)
-        ? day.findDigest(snapshot.getSavedRows(), advertiser, cutoffMs, getMaxDividedRows(), readsInventory)
+        ? day.findDigest(
+            snapshot.getSavedRows(), advertiser, cutoffMs, getMaxDividedRows(), readsInventory)
         : Optional.empty();
   }
 
@@ -141,9 +146,7 @@ final class OpenDayIndex {
    * update.
    */
   private boolean isDivided(SavedRows rows, long dayStartMs, long cutoffMs) {
-    boolean isDivided =
-        rows.countUndividedRows(dayStartMs, cutoffMs)
-            <= getMaxAwaitedRows();
+    boolean isDivided = rows.countUndividedRows(dayStartMs, cutoffMs) <= getMaxAwaitedRows();
     demandsByDay.merge(
         dayStartMs,
         isDivided

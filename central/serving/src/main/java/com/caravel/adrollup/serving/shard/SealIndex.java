@@ -172,7 +172,8 @@ public final class SealIndex {
    * Returns the digest of the rows of {@code advertiser} that the snapshot leaves to the tables of
    * {@code span}, or nothing if they are not indexed, or the day has expired. Thread-safe.
    */
-  Optional<RowDigest> findDigest(StoreSnapshot snapshot, long advertiser, TableSpan span, boolean readsInventory) {
+  Optional<RowDigest> findDigest(
+      StoreSnapshot snapshot, long advertiser, TableSpan span, boolean readsInventory) {
     long dayStartMs = span.dayStartMs();
     if (dayStartMs < snapshot.getRetention().rawFloorMs()) {
       return Optional.empty();

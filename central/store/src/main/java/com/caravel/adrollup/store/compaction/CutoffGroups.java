@@ -92,7 +92,9 @@ public record CutoffGroups(long periodMs, long nowMs, long watermarkMs, int minR
       periods.accept(findPeriod(segment.getMetadata().minSavedAtMs()));
       periods.accept(findPeriod(segment.getMetadata().maxSavedAtMs()));
     }
-    return new Key(periods.getMax(), periods.getMin() < periods.getMax() ? partition.segments().getFirst().getFile() : null);
+    return new Key(
+        periods.getMax(),
+        periods.getMin() < periods.getMax() ? partition.segments().getFirst().getFile() : null);
   }
 
   /** Returns a number that is equal for the times between two kept cutoffs. */

@@ -49,7 +49,11 @@ final class CutoffPlanner {
     }
   }
 
-  CutoffPlanner(StoreView view, ScanTranslator translator, ScanRequest request, LongUnaryOperator cutoffsByDay) {
+  CutoffPlanner(
+      StoreView view,
+      ScanTranslator translator,
+      ScanRequest request,
+      LongUnaryOperator cutoffsByDay) {
     this.view = view;
     this.translator = translator;
     this.request = request;
@@ -149,7 +153,9 @@ final class CutoffPlanner {
                 new DividedScan(
                     scan,
                     index.selectLaterRows(
-                        getCutoffMs(segment), scan.getFirstRow(), scan.getFirstRow() + scan.getRowCount())))
+                        getCutoffMs(segment),
+                        scan.getFirstRow(),
+                        scan.getFirstRow() + scan.getRowCount())))
         .toList();
   }
 

@@ -34,7 +34,8 @@ record SelectedScan(
     if (rowCount == source.getRowCount() && isRetraction == source.isRetraction()) {
       target.add(source);
     } else if (rowCount > 0) {
-      target.add(new SelectedScan(source, new RankedBitSet(selectedRows), 0, 0, rowCount, isRetraction));
+      target.add(
+          new SelectedScan(source, new RankedBitSet(selectedRows), 0, 0, rowCount, isRetraction));
     }
   }
 

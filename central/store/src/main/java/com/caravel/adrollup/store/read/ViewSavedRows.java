@@ -130,7 +130,8 @@ record ViewSavedRows(StoreView view, ScanTranslator translator, KnownDigests kno
   @Override
   public ScanSource selectLaterWinners(LongUnaryOperator cutoffsByDay) {
     return new Selection(
-        view, request -> new CutoffPlanner(view, translator, request, cutoffsByDay).planLaterWinners());
+        view,
+        request -> new CutoffPlanner(view, translator, request, cutoffsByDay).planLaterWinners());
   }
 
   @Override
@@ -151,7 +152,8 @@ record ViewSavedRows(StoreView view, ScanTranslator translator, KnownDigests kno
   public ScanSource selectSupersededBodies(long cutoffMs) {
     return new Selection(
         view,
-        request -> new CutoffPlanner(view, translator, request, _ -> cutoffMs).planSupersededBodies());
+        request ->
+            new CutoffPlanner(view, translator, request, _ -> cutoffMs).planSupersededBodies());
   }
 
   private static void addRun(
