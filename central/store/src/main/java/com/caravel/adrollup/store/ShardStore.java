@@ -156,8 +156,11 @@ public interface ShardStore {
    */
   CompletableFuture<Integer> rebuildRollups(long fromMs, long toMs);
 
-  /** Returns what the store has gained since the previous call, or since it was opened. */
-  CompletableFuture<FoldSum> takeFoldSum();
+  /**
+   * Returns what the store has gained from each site group since the previous call, or since it was
+   * opened.
+   */
+  CompletableFuture<List<FoldSum>> takeFoldSums();
 
   /**
    * Durably unites retention with the store's, and returns the union. From then on, folds count the

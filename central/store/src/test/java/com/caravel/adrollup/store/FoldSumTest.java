@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.access.ProbeHashes;
@@ -43,6 +44,7 @@ class FoldSumTest {
           .as("offset=%d", offset)
           .isEqualTo(
               new FoldSum(
+                  StoreFixture.STREAM.group(),
                   Coverage.of(StoreFixture.STREAM, offset, offset + 2),
                   sumEvents(first) + sumEvents(second)));
       if (random.nextInt(5) == 0) {
@@ -81,7 +83,43 @@ class FoldSumTest {
                     Grain.DAY.getCellEnd(RandomEvents.FIRST_TIME_MS), Long.MIN_VALUE, Set.of())));
     fixture.await(fixture.getStore().compact());
 
-    assertThat(takeSum(fixture)).isEqualTo(new FoldSum(Coverage.EMPTY, 0));
+    fixture.foldEvents(1, List.of());
+    assertThat(takeSum(fixture).sum()).isZero();
+  }
+
+  /** The groups send copies of each other's events. */
+  @Test
+  void separatesTheGroupsUnlessTheStoreHasOtherChanges() {
+    RandomEvents generator = new RandomEvents(new SplittableRandom(1), true);
+    StoreFixture fixture = new StoreFixture(1, Settings.DEFAULTS);
+    StreamId otherStream = new StreamId("other", "other-1", 1);
+    for (int offset = 0; offset < 2; offset++) {
+      List<Event> first = createEvents(generator);
+      List<Event> second =
+          Stream.concat(first.stream().limit(50), createEvents(generator).stream()).toList();
+      Coverage otherBatches = Coverage.of(otherStream, offset, offset + 1);
+      fixture.foldEvents(offset, first);
+      fixture.await(
+          fixture.getStore().fold(List.of(EventBatch.of(second)), otherBatches, Map.of()));
+      FoldSum[] expected = {
+        new FoldSum(
+            StoreFixture.STREAM.group(),
+            Coverage.of(StoreFixture.STREAM, offset, offset + 1),
+            sumEvents(first)),
+        new FoldSum("other", otherBatches, sumEvents(second))
+      };
+
+      if (offset == 0) {
+        assertThat(fixture.await(fixture.getStore().takeFoldSums()))
+            .containsExactlyInAnyOrder(expected);
+      } else {
+        EventBatch unlogged = EventBatch.of(createEvents(generator));
+        fixture.await(fixture.getStore().fold(List.of(unlogged), Coverage.EMPTY, Map.of()));
+        assertThat(fixture.await(fixture.getStore().takeFoldSums()))
+            .hasSize(2)
+            .doesNotContain(expected);
+      }
+    }
   }
 
   /**
@@ -95,7 +133,7 @@ class FoldSumTest {
   }
 
   private static FoldSum takeSum(StoreFixture fixture) {
-    return fixture.await(fixture.getStore().takeFoldSum());
+    return fixture.await(fixture.getStore().takeFoldSums()).getFirst();
   }
 
   private static long sumEvents(List<Event> events) {

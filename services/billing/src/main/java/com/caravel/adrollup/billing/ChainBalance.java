@@ -61,11 +61,13 @@ final class ChainBalance {
         statements.stream().flatMap(statement -> statement.overlapTotals().stream()).toList();
     ChainBalance balance = new ChainBalance(chain, new OverlapTotals(totals, floors, storedTotals));
     List<BilledPeriod> billedPeriods = chain.listPeriods(next);
-    for (BilledPeriod counted : chain.listCountedPeriods(next, floors)) {
+    List<BilledPeriod> counted = chain.listCountedPeriods(next, floors);
+    for (List<StatementRow> rows : totals.queryAllTotals(counted)) {
       int index = balance.periods.size();
       CampaignSums unbilled = new CampaignSums();
-      totals.queryTotals(counted).forEach(unbilled::addRow);
-      balance.periods.add(new PeriodBalance(index, billedPeriods.get(index), counted, unbilled));
+      rows.forEach(unbilled::addRow);
+      balance.periods.add(
+          new PeriodBalance(index, billedPeriods.get(index), counted.get(index), unbilled));
     }
     for (PeriodBalance period : balance.periods) {
       balance.recountAroundOverlaps(period);

@@ -11,7 +11,9 @@ import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.query.result.Timestamp;
+import com.caravel.adrollup.reconcile.ParallelCalls;
 import com.caravel.adrollup.reconcile.ReconciledView;
+import com.caravel.adrollup.transport.Threads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,20 +27,27 @@ import java.util.TreeMap;
 final class PeriodQueries implements TotalsSource {
   private static final int MAX_FILTER_VALUE_COUNT = 5_000;
 
+  /** A query of a short period mostly waits for round trips, and a chain can have hundreds. */
+  private static final int MAX_CONCURRENT_QUERIES = 8;
+
   interface QueryExecutor<T> {
     T executeQuery(ReportQuery query) throws InterruptedException;
   }
 
+  private final Threads threads;
   private final QueryExecutor<Report> executor;
   private final SavedTotalsReader savedTotals;
   private final CompletenessRequirement requirement;
   private final CompletenessRequirement savedTotalsRequirement;
-  private final List<Completeness> answerCompleteness = new ArrayList<>();
+  private final List<Completeness> answerCompleteness =
+      Collections.synchronizedList(new ArrayList<>());
 
   PeriodQueries(
+      Threads threads,
       QueryExecutor<Report> executor,
       SavedTotalsReader savedTotals,
       CompletenessRequirement requirement) {
+    this.threads = threads;
     this.executor = executor;
     this.savedTotals = savedTotals;
     this.requirement = requirement;
@@ -46,7 +55,8 @@ final class PeriodQueries implements TotalsSource {
   }
 
   /** Reads view, which applies its own requirement to the queries that it executes. */
-  PeriodQueries(ReconciledView view, SavedTotalsReader savedTotals) {
+  PeriodQueries(Threads threads, ReconciledView view, SavedTotalsReader savedTotals) {
+    this.threads = threads;
     this.savedTotals = savedTotals;
     executor = view::executeQuery;
     requirement = CompletenessRequirement.NONE;
@@ -57,6 +67,12 @@ final class PeriodQueries implements TotalsSource {
   public List<StatementRow> querySavedTotals(SavedTotals.Selection selection)
       throws InterruptedException {
     return savedTotals.queryTotals(selection, savedTotalsRequirement);
+  }
+
+  @Override
+  public List<List<StatementRow>> queryAllTotals(List<BilledPeriod> periods)
+      throws InterruptedException {
+    return ParallelCalls.callAll(threads, MAX_CONCURRENT_QUERIES, periods, this::queryTotals);
   }
 
   @Override

@@ -19,9 +19,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Creates statements. Thread-safe; methods block. */
 public final class StatementService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StatementService.class);
+
   public static final String STATEMENT_PENDING = "statement_pending";
 
   /** All that a statement's computation depends on, apart from the events and the chains. */
@@ -141,13 +145,15 @@ public final class StatementService {
             replacedId == null ? null : store.readStatement(index.getSummary(replacedId)),
             settings);
     TimeRange range = draft.getEnclosingRange();
+    long startMs = environment.clock().getMonotonicMs();
     ReconciledView view =
         gate.openView(
             List.of(range),
             store.readPosition(chain.lastId()).union(store.readPosition(replacedId)));
+    long openedMs = environment.clock().getMonotonicMs();
     List<BilledPeriod> periods = draft.listPeriods();
     openVoids.checkApplied(view, range, advertiser -> listRanges(periods, advertiser));
-    PeriodQueries queries = new PeriodQueries(view, savedTotals);
+    PeriodQueries queries = new PeriodQueries(environment.threads(), view, savedTotals);
 
     // All periods are searched, because a void can cancel a copy in every sum.
     RepeatGate repeatGate =
@@ -169,6 +175,11 @@ public final class StatementService {
           repeatChecks.selectAcceptedCopies(
               index, chain.lastId(), chain.listPeriods(), amounts.adjustments()));
     }
+    LOGGER.info(
+        "A statement waited {} ms for its view, and read {} periods in {} ms",
+        openedMs - startMs,
+        periods.size(),
+        environment.clock().getMonotonicMs() - openedMs);
     view.confirmReads();
     if (!inputs.acceptsUnaudited()) {
       view.checkAudited(chain.listUnauditedRanges());

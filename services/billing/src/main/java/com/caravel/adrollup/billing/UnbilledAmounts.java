@@ -75,6 +75,7 @@ public record UnbilledAmounts(
 
   private PeriodQueries createQueries(CompletenessRequirement requirement) {
     return new PeriodQueries(
+        environment.threads(),
         query -> Futures.await(queries.executeOnShards(query)),
         new SavedTotalsReader(queries),
         requirement);

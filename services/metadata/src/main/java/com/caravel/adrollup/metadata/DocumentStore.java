@@ -212,6 +212,11 @@ public final class DocumentStore {
   public byte @Nullable [] getDocument(String kind, String name)
       throws IOException, InterruptedException {
     refreshUnlessImmutable(kind, name);
+    return getLocalDocument(kind, name);
+  }
+
+  /** Returns this node's content of a document, however old, or null. */
+  public byte @Nullable [] getLocalDocument(String kind, String name) throws IOException {
     for (var id = findStoredRevision(kind, name);
         id.isPresent();
         id = findStoredRevision(kind, name)) {

@@ -26,13 +26,11 @@ record AuditCoordinator(
 
   private static final int SHARDS_PER_NODE = 4;
 
-  /**
-   * Audits the retained batches in folded, and reports those that it cannot read as errors. Unless
-   * full is set, it skips those of earlier audits, and looks up only the events whose sums do not
-   * agree.
-   */
-  void auditLogs(Coverage folded, boolean full) throws IOException, InterruptedException {
-    Coverage selected = full ? folded : selectUnaudited(folded);
+  /** Audits the retained batches in folded, and reports those that it cannot read as errors. */
+  void auditLogs(Coverage folded, AuditKind kind) throws IOException, InterruptedException {
+    boolean full = kind == AuditKind.FULL;
+    AuditProgress progress = AuditProgress.read(documents);
+    Coverage selected = full ? folded : selectUnaudited(folded, progress);
     SiteLogs logs = new SiteLogs(environment, client.detector(), client.nodeTimeoutMs());
     if (full) {
       for (SiteGroup group : logs.findUnreachableGroups(_ -> true)) {
@@ -46,8 +44,32 @@ record AuditCoordinator(
     }
     logs.locateBatches(selected);
     Coverage batches = logs.getRetainedCoverage().intersection(selected);
-    Coverage summed = full || batches.isEmpty() ? Coverage.EMPTY : auditSums(batches);
+    Coverage missing = selected.difference(batches);
+    Coverage unreachable = logs.selectUnreachable(missing);
+    Coverage summed =
+        full || batches.isEmpty()
+            ? Coverage.EMPTY
+            : auditSums(batches, progress.computeCoverage().union(missing.difference(unreachable)));
     Coverage unsummed = batches.difference(summed);
+    boolean isRun = full || kind == AuditKind.INCREMENTAL;
+    if (!isRun || !unsummed.isEmpty()) {
+      // No statement should wait for the lookups of batches that it has not read.
+      recordAudited(summed);
+    }
+    if (kind == AuditKind.SUMS_ONLY) {
+      return;
+    }
+    Coverage lookedUp = lookUpEvents(unsummed);
+    reportUnaudited(unsummed.difference(lookedUp), "their audit failed");
+    if (isRun) {
+      recordResults(summed.union(lookedUp), missing.difference(unreachable), unreachable);
+    } else {
+      recordAudited(lookedUp);
+    }
+  }
+
+  /** Returns the audited part of unsummed. */
+  private Coverage lookUpEvents(Coverage unsummed) {
     List<String> nodeNames = selectNodes();
     Queue<Coverage> results = new ConcurrentLinkedQueue<>();
     run.runInParallel(
@@ -56,42 +78,60 @@ record AuditCoordinator(
             results.add(
                 auditSlice(
                     name, selectSlice(unsummed, nodeNames.indexOf(name), nodeNames.size()))));
-    Coverage audited = results.stream().reduce(summed, Coverage::union);
-    reportUnaudited(batches.difference(audited), "their audit failed");
-
-    // Reading the progress again keeps the results of a concurrent run.
-    AuditProgress progress = AuditProgress.read(documents);
-    Coverage missing = progress.selectPending(selected.difference(batches), environment.topology());
-    Coverage unreachable = logs.selectUnreachable(missing);
-    Coverage deleted = missing.difference(unreachable);
-    reportUnaudited(unreachable, "the site nodes that have them do not answer");
-    if (!progress.migrating()) {
-      reportUnaudited(deleted, "their site has deleted them");
-    }
-    progress
-        .addResults(
-            audited,
-            deleted,
-            unreachable.isEmpty(),
-            new Timestamp(environment.clock().getWallTimeMs()))
-        .write(documents);
+    return results.stream().reduce(Coverage.EMPTY, Coverage::union);
   }
 
-  private Coverage auditSums(Coverage batches) throws IOException, InterruptedException {
-    Coverage audited =
-        AuditProgress.read(documents)
-            .computeCoverage()
-            .union(environment.topology().getLostCoverage());
+  private void recordAudited(Coverage audited) throws IOException, InterruptedException {
+    if (!audited.isEmpty()) {
+      AuditProgress.update(
+          documents,
+          progress -> progress.addResults(audited, Coverage.EMPTY, false, getCurrentTime()));
+    }
+  }
+
+  /** A concurrent audit may have read the batches that are now deleted or unreachable. */
+  private void recordResults(Coverage audited, Coverage deleted, Coverage unreachable)
+      throws IOException, InterruptedException {
+    Topology topology = environment.topology();
+    AuditProgress previous =
+        AuditProgress.update(
+            documents,
+            progress ->
+                progress.addResults(
+                    audited,
+                    progress.selectPending(deleted, topology),
+                    progress.selectPending(unreachable, topology).isEmpty(),
+                    getCurrentTime()));
+    reportUnaudited(
+        previous.selectPending(unreachable, topology),
+        "the site nodes that have them do not answer");
+    if (!previous.migrating()) {
+      reportUnaudited(previous.selectPending(deleted, topology), "their site has deleted them");
+    }
+  }
+
+  private Timestamp getCurrentTime() {
+    return new Timestamp(environment.clock().getWallTimeMs());
+  }
+
+  /** Returns the accepted part of batches. The sums of the others in unneeded are forgotten. */
+  private Coverage auditSums(Coverage batches, Coverage unneeded) throws InterruptedException {
     TaskState state = new TaskState();
-    new SumAudit(client).auditBatches(batches, audited.difference(batches), state);
-    state.setProgress(1);
-    run.recordAuditStatus(environment.random().nextLong(), state.getStatus());
+    try {
+      new SumAudit(client)
+          .auditBatches(
+              batches,
+              unneeded.union(environment.topology().getLostCoverage()).difference(batches),
+              state);
+    } finally {
+      state.setProgress(1);
+      run.recordAuditStatus(environment.random().nextLong(), state.getStatus());
+    }
     return state.getStatus().batches();
   }
 
   /** An audit records a retired group's batches as deleted, although its nodes may store them. */
-  private Coverage selectUnaudited(Coverage folded) throws IOException, InterruptedException {
-    AuditProgress progress = AuditProgress.read(documents);
+  private Coverage selectUnaudited(Coverage folded, AuditProgress progress) {
     Topology topology = environment.topology();
     Coverage deleted =
         progress

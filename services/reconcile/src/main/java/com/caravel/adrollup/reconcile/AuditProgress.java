@@ -1,6 +1,8 @@
 package com.caravel.adrollup.reconcile;
 
+import com.caravel.adrollup.metadata.DocumentSnapshot;
 import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.metadata.Revision;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.topology.Topology;
@@ -9,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * The results of all log audits, stored as one replicated JSON document.
@@ -31,11 +34,17 @@ record AuditProgress(
   private record Release01Cursor(long version, Coverage audited) {}
 
   static AuditProgress read(DocumentStore documents) throws IOException, InterruptedException {
-    byte[] content = documents.getDocument(DOCUMENT_KIND, DOCUMENT_NAME);
+    var _ = documents.listDocuments(DOCUMENT_KIND);
+    return readLocalCopy(documents);
+  }
+
+  /** Asks no other node, so the result can be old. */
+  static AuditProgress readLocalCopy(DocumentStore documents) throws IOException {
+    byte[] content = documents.getLocalDocument(DOCUMENT_KIND, DOCUMENT_NAME);
     if (content != null) {
       return VersionedDocuments.parseDocument(content, FORMAT_VERSION, AuditProgress.class);
     }
-    byte[] cursor = documents.getDocument(DOCUMENT_KIND, RELEASE_0_1_DOCUMENT_NAME);
+    byte[] cursor = documents.getLocalDocument(DOCUMENT_KIND, RELEASE_0_1_DOCUMENT_NAME);
     Coverage audited =
         cursor == null
             ? Coverage.EMPTY
@@ -43,8 +52,27 @@ record AuditProgress(
     return new AuditProgress(FORMAT_VERSION, 0, audited, List.of(), cursor != null);
   }
 
-  void write(DocumentStore documents) throws IOException, InterruptedException {
-    documents.putDocument(DOCUMENT_KIND, DOCUMENT_NAME, version, Json.toBytes(this));
+  /** Applies change atomically, and returns the version that it has replaced. */
+  static AuditProgress update(DocumentStore documents, UnaryOperator<AuditProgress> change)
+      throws IOException, InterruptedException {
+    while (true) {
+      DocumentSnapshot snapshot = documents.readSnapshot();
+      AuditProgress previous = readLocalCopy(documents);
+      AuditProgress next = change.apply(previous);
+      boolean isUnchanged =
+          next.audited.equals(previous.audited)
+              && next.deleted.equals(previous.deleted)
+              && next.migrating == previous.migrating;
+      if (isUnchanged
+          || documents.commitRevisions(
+              snapshot,
+              List.of(DOCUMENT_KIND),
+              List.of(
+                  Revision.create(
+                      DOCUMENT_KIND, DOCUMENT_NAME, next.version, Json.toBytes(next))))) {
+        return previous;
+      }
+    }
   }
 
   /** Returns the part of batches that is not audited, recorded as deleted, or declared lost. */

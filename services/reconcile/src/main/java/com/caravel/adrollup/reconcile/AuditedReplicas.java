@@ -20,6 +20,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 
 /**
@@ -30,10 +31,12 @@ final class AuditedReplicas {
   /** An hour that is receiving events has equal digests only between folds. */
   private static final int MAX_DIGEST_SAMPLES = 4;
 
+  private static final int MAX_CONCURRENT_SHARDS = 16;
+
   private final ReplicaClient client;
   private final TaskState state;
   private final Set<String> failedReplicas = ConcurrentHashMap.newKeySet();
-  private long lookupCount;
+  private final LongAdder lookupCount = new LongAdder();
 
   AuditedReplicas(ReplicaClient client, TaskState state) {
     this.client = client;
@@ -44,38 +47,43 @@ final class AuditedReplicas {
    * Returns the hashes of the window's events whose bodies some replica lacks. One replica of each
    * shard looks all of them up. Its peers skip the hours in which they have the same rows.
    */
-  SortedHashes findAbsentBodies(AuditWindow window) {
+  SortedHashes findAbsentBodies(AuditWindow window) throws InterruptedException {
+    return new SortedHashes(
+        ParallelCalls.callAll(
+                client.environment().threads(),
+                MAX_CONCURRENT_SHARDS,
+                window.listShards(),
+                shard -> findAbsentBodies(window, shard))
+            .stream()
+            .flatMapToLong(hashes -> hashes));
+  }
+
+  private LongStream findAbsentBodies(AuditWindow window, Shard shard) {
     LongStream.Builder absentHashes = LongStream.builder();
-    for (Shard shard : window.listShards()) {
-      List<String> replicas = new ArrayList<>(shard.replicas());
-      Collections.shuffle(replicas, client.environment().random());
-      Map<String, Set<Long>> sharedHoursByPeer = null;
-      for (String replica : replicas) {
-        Set<Long> skippedHours =
-            sharedHoursByPeer == null
-                ? Set.of()
-                : sharedHoursByPeer.getOrDefault(replica, Set.of());
-        window.sendRequests(
-            shard,
-            skippedHours,
-            probes -> sendProbes(replica, window, probes).forEach(absentHashes));
-        if (sharedHoursByPeer == null && !failedReplicas.contains(replica)) {
-          sharedHoursByPeer = findSharedHours(shard, replica, window);
-        }
+    List<String> replicas = new ArrayList<>(shard.replicas());
+    Collections.shuffle(replicas, client.environment().random());
+    Map<String, Set<Long>> sharedHoursByPeer = null;
+    for (String replica : replicas) {
+      Set<Long> skippedHours =
+          sharedHoursByPeer == null ? Set.of() : sharedHoursByPeer.getOrDefault(replica, Set.of());
+      window.sendRequests(
+          shard, skippedHours, probes -> sendProbes(replica, window, probes).forEach(absentHashes));
+      if (sharedHoursByPeer == null && !failedReplicas.contains(replica)) {
+        sharedHoursByPeer = findSharedHours(shard, replica, window);
       }
-      StatementGate.checkQuorum(shard, replica -> !failedReplicas.contains(replica));
     }
-    return new SortedHashes(absentHashes.build());
+    StatementGate.checkQuorum(shard, replica -> !failedReplicas.contains(replica));
+    return absentHashes.build();
   }
 
   /** Returns the number of events that replicas have looked up. */
   long getLookupCount() {
-    return lookupCount;
+    return lookupCount.sum();
   }
 
   /** Returns the hashes of the probes that replica lacks, or none if it fails. */
   private LongStream sendProbes(String replica, AuditWindow window, List<BodyProbes> probes) {
-    lookupCount += probes.stream().mapToLong(group -> group.timesMs().length).sum();
+    lookupCount.add(probes.stream().mapToLong(group -> group.timesMs().length).sum());
     var request =
         new Message<>(
             new ReconcileProtocol.CoveredRequest(window.getCoverage()),

@@ -13,14 +13,15 @@ final class FoldSumHistory {
   /** A lookup costs about this many times as much as a site's sum of one event. */
   private static final int LOOKUP_COST_RATIO = 8;
 
+  /** For each site group. */
   private static final int MAX_INTERVAL_COUNT = 16;
 
   /**
-   * What a replica has gained between two requests.
+   * What a replica has gained from one site group between two requests.
    *
    * @param repaired whether it has copied from a peer meanwhile, so that the sum may differ
    */
-  record Interval(Coverage batches, long sum, boolean repaired) {}
+  record Interval(String group, Coverage batches, long sum, boolean repaired) {}
 
   private final List<Interval> intervals = new ArrayList<>();
 
@@ -40,22 +41,32 @@ final class FoldSumHistory {
   }
 
   /** Adds latest, and returns the intervals that are cheaper to sum than to look up. */
-  ReconcileProtocol.SumResponse addInterval(Interval latest, Coverage audited) {
+  ReconcileProtocol.SumResponse addIntervals(
+      List<FoldSum> latest, boolean repaired, Coverage audited) {
     confirmed = confirmed.difference(audited);
-    if (intervals.size() < MAX_INTERVAL_COUNT) {
-      intervals.add(latest);
-    } else {
-      Interval last = intervals.removeLast();
-      intervals.add(
-          new Interval(
-              last.batches().union(latest.batches()),
-              last.sum() + latest.sum(),
-              last.repaired() || latest.repaired()));
-    }
+    latest.forEach(
+        sum -> addInterval(new Interval(sum.group(), sum.batches(), sum.sum(), repaired)));
     intervals.removeIf(
         interval ->
             LOOKUP_COST_RATIO * interval.batches().difference(audited).getBatchCount()
                 <= interval.batches().getBatchCount());
     return new ReconcileProtocol.SumResponse(List.copyOf(intervals), confirmed);
+  }
+
+  private void addInterval(Interval latest) {
+    List<Interval> earlier =
+        intervals.stream().filter(interval -> interval.group().equals(latest.group())).toList();
+    if (earlier.size() < MAX_INTERVAL_COUNT) {
+      intervals.add(latest);
+    } else {
+      Interval last = earlier.getLast();
+      intervals.set(
+          intervals.indexOf(last),
+          new Interval(
+              last.group(),
+              last.batches().union(latest.batches()),
+              last.sum() + latest.sum(),
+              last.repaired() || latest.repaired()));
+    }
   }
 }

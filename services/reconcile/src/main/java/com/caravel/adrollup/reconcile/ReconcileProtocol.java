@@ -102,6 +102,10 @@ final class ReconcileProtocol {
   static final Endpoint<CheckRequest, CheckResponse> CHECK =
       new Endpoint<>("reconcile.check", CheckRequest.class, CheckResponse.class, Access.CENTRAL);
 
+  /** Asks for a {@link BackgroundVerification} of the range, and returns at once. */
+  static final Endpoint<TimeRange, Empty> VERIFY =
+      new Endpoint<>("reconcile.verify", TimeRange.class, Empty.class, Access.CENTRAL);
+
   static final Endpoint<Empty, Empty> PING =
       new Endpoint<>("reconcile.ping", Empty.class, Empty.class, Access.CENTRAL);
 

@@ -8,6 +8,11 @@ import java.util.List;
 public final class ReconcileSettings {
   public static final Setting<Duration> RECONCILE_INTERVAL =
       Setting.ofDuration("reconcile_interval", "1h", "Time between automatic reconciliation runs.");
+  public static final Setting<Duration> AUDIT_INTERVAL =
+      Setting.ofDuration(
+          "reconcile_audit_interval",
+          "5s",
+          "Time between the audits of the new log batches, outside reconciliation runs.");
   public static final Setting<Duration> SCRUB_INTERVAL =
       Setting.ofDuration(
           "store_scrub_interval",
@@ -26,7 +31,7 @@ public final class ReconcileSettings {
           "open_void_interval", "15s", "Time between searches for the late events of open voids.");
 
   public static final List<Setting<?>> ALL =
-      List.of(RECONCILE_INTERVAL, AUDIT_NODES, SCRUB_INTERVAL, OPEN_VOID_INTERVAL);
+      List.of(RECONCILE_INTERVAL, AUDIT_INTERVAL, AUDIT_NODES, SCRUB_INTERVAL, OPEN_VOID_INTERVAL);
 
   private ReconcileSettings() {}
 }

@@ -14,7 +14,7 @@ import java.util.Map;
 
 /**
  * The reconciled data that one statement reads, and the exceptions that it must list. Methods
- * block. Not thread-safe.
+ * block. Only {@link #executeQuery} may be called concurrently.
  */
 public final class ReconciledView {
   /** The log batches behind a statement's rows, and those of them that no audit can read. */

@@ -3,6 +3,7 @@ package com.caravel.adrollup.reconcile;
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.settings.CommonSettings;
@@ -42,12 +43,14 @@ public final class Reconciler implements AutoCloseable {
   private static final String DOCUMENT_KIND = "reconciliation";
   private static final long PUBLISH_INTERVAL_MS = 5_000;
   private static final long ABANDONED_RUN_AGE_MS = 60_000;
+  private static final long BACKGROUND_POLL_INTERVAL_MS = 1_000;
 
   private final NodeEnvironment environment;
   private final Replica replica;
   private final DocumentStore documents;
   private final FailureDetector detector;
   private final ReplicaReconciler replicaReconciler;
+  private final ContinuousAudit continuousAudit;
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   /** Held while a run starts, and while its status is published. */
@@ -67,6 +70,7 @@ public final class Reconciler implements AutoCloseable {
     replicaReconciler =
         new ReplicaReconciler(
             environment, replica, detector, new RepairRecords(environment, documents));
+    continuousAudit = new ContinuousAudit(environment, replica, documents, detector);
   }
 
   /**
@@ -78,6 +82,11 @@ public final class Reconciler implements AutoCloseable {
 
   /** Starts the schedules. The node that starts a scheduled run also searches for repeats. */
   public void start(RepeatFinder repeats) {
+    startBackgroundTask(
+        "audit-schedule", () -> continuousAudit.auditIfDue(replicaReconciler.getLastAuditTimeMs()));
+    startBackgroundTask(
+        "verify-schedule",
+        new BackgroundVerification(environment, replica, replicaReconciler)::verifyIfDue);
     environment
         .threads()
         .startThread(
@@ -101,14 +110,22 @@ public final class Reconciler implements AutoCloseable {
   /** Starts a run, unless this node is coordinating one, in which case it returns null. */
   public @Nullable RunStatus startRun(TimeRange range, RunKind kind)
       throws IOException, InterruptedException {
+    return startRun(range, kind, List.of());
+  }
+
+  /** Adds differences to the new run, or to the one that this node is coordinating. */
+  private @Nullable RunStatus startRun(TimeRange range, RunKind kind, List<Difference> differences)
+      throws IOException, InterruptedException {
     RunState run;
     statusLock.lockInterruptibly();
     try {
       RunState current = localRun;
       if (current != null && current.getStatus().finishedAt() == null) {
+        differences.forEach(current::addDifference);
         return null;
       }
-      run = new RunState(environment);
+      run = new RunState(environment, /* logsResults= */ true);
+      differences.forEach(run::addDifference);
       publishStatus(run);
       localRun = run;
     } finally {
@@ -143,7 +160,7 @@ public final class Reconciler implements AutoCloseable {
   public List<RunStatus> listRuns() throws IOException, InterruptedException {
     Map<String, RunStatus> runsByCoordinator = new HashMap<>();
     for (DocumentId id : documents.listDocuments(DOCUMENT_KIND)) {
-      byte[] content = documents.getDocument(DOCUMENT_KIND, id.name());
+      byte[] content = documents.getLocalDocument(DOCUMENT_KIND, id.name());
       if (content != null) {
         runsByCoordinator.put(id.name(), Json.fromBytes(ByteBuffer.wrap(content), RunStatus.class));
       }
@@ -201,6 +218,37 @@ public final class Reconciler implements AutoCloseable {
 
   AuditProgress readAuditProgress() throws IOException, InterruptedException {
     return AuditProgress.read(documents);
+  }
+
+  AuditProgress readLocalAuditProgress() throws IOException {
+    return AuditProgress.readLocalCopy(documents);
+  }
+
+  /** See {@link ContinuousAudit#auditSums}. Does not block. */
+  CompletableFuture<?> startSumAudit(Coverage batches) {
+    return CompletableFuture.runAsync(
+        () -> continuousAudit.auditSums(batches),
+        task -> environment.threads().startThread("statement-audit", task));
+  }
+
+  /** Repeats task. A run reports the differences that it returns, and completes their repair. */
+  private void startBackgroundTask(String threadName, Callable<List<Difference>> task) {
+    Runnable loop =
+        () -> {
+          while (!closed.isDone()) {
+            try {
+              if (!environment.threads().awaitCompletion(closed, BACKGROUND_POLL_INTERVAL_MS)) {
+                List<Difference> differences = task.call();
+                if (!differences.isEmpty()) {
+                  var _ = startRun(ALL_TIME, RunKind.INCREMENTAL, differences);
+                }
+              }
+            } catch (Exception e) {
+              LOGGER.warn("The work of thread={} failed", threadName, e);
+            }
+          }
+        };
+    environment.threads().startThread(threadName, loop);
   }
 
   private void recordOutcome(RunStatus run) {

@@ -37,13 +37,17 @@ record ReconciliationRun(
 
   void reconcileRange() {
     AuditCoordinator auditor = new AuditCoordinator(client.environment(), client, documents, state);
-    state.runTask(audit -> audit.auditLogs(getFoldedCoverage(), kind == RunKind.FULL), auditor);
+    state.runTask(
+        audit ->
+            audit.auditLogs(
+                getFoldedCoverage(), kind == RunKind.FULL ? AuditKind.FULL : AuditKind.INCREMENTAL),
+        auditor);
     List<Shard> shards = client.environment().topology().getActiveShards();
     Queue<ShardResult> results = new ConcurrentLinkedQueue<>();
     state.runInParallel(shards, shard -> results.add(reconcileShard(shard)));
     Coverage sourceBatches =
         results.stream().map(ShardResult::sourceBatches).reduce(Coverage.EMPTY, Coverage::union);
-    state.runTask(audit -> audit.auditLogs(sourceBatches, false), auditor);
+    state.runTask(audit -> audit.auditLogs(sourceBatches, AuditKind.INCREMENTAL), auditor);
     state.finishRun(results.stream().filter(ShardResult::clean).count() == shards.size());
   }
 

@@ -4,7 +4,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
-import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.admission.AdmissionErrors;
 import com.caravel.adrollup.query.coordinator.QueryKind;
@@ -14,14 +14,17 @@ import com.caravel.adrollup.query.settings.QuerySettings;
 import com.caravel.adrollup.transport.Clock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads a period that has changed since its last pass. A backfill can change it again before every
@@ -32,29 +35,39 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * wait for a paused replica, so they are not the first choice.
  */
 final class RecountingReader implements ReconciledView.Reader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecountingReader.class);
+
   /** Measured on one thread. A recount may take a quarter of query_timeout. */
   private static final long RECOUNT_NANOS_PER_ROW = 155;
 
   private static final long AUDIT_TIMEOUT_MS = 40_000;
 
-  private static final long AUDIT_POLL_INTERVAL_MS = 250;
-  private static final long SITE_POLL_INTERVAL_MS = 2_000;
+  private record ReplicaPair(String node, String peer, Set<Long> hourStartsMs) {}
+
+  private enum Comparison {
+    EQUAL,
+    DIFFERENT,
+    UNAVAILABLE
+  }
 
   private final StatementGate gate;
+  private final SourceAudit audit;
   private final QueryService queries;
   private final SnapshotOperation<SnapshotRecount, SnapshotRecount.Result> operation;
   private final ReplicaClient client;
   private final ViewScope scope;
   private final Queue<SnapshotRecount.Snapshot> snapshots = new ConcurrentLinkedQueue<>();
-  private boolean usesBackgroundQueries;
+  private volatile boolean usesBackgroundQueries;
 
   RecountingReader(
       StatementGate gate,
+      SourceAudit audit,
       QueryService queries,
       SnapshotOperation<SnapshotRecount, SnapshotRecount.Result> operation,
       ReplicaClient client,
       ViewScope scope) {
     this.gate = gate;
+    this.audit = audit;
     this.queries = queries;
     this.operation = operation;
     this.client = client;
@@ -122,7 +135,7 @@ final class RecountingReader implements ReconciledView.Reader {
   @Override
   public ReconciledView.Sources confirmReads() throws IOException, InterruptedException {
     Map<String, Coverage> batchesByNode = scope.getBatchesByNode();
-    Map<String, Set<Long>> changedHoursByNode = new HashMap<>();
+    Map<String, Set<Long>> changedHoursByNode = new TreeMap<>();
     for (SnapshotRecount.Snapshot snapshot : snapshots) {
       batchesByNode.merge(snapshot.node(), snapshot.sourceBatches(), Coverage::union);
       changedHoursByNode
@@ -130,38 +143,10 @@ final class RecountingReader implements ReconciledView.Reader {
           .addAll(snapshot.changedHourStartsMs());
     }
     changedHoursByNode.values().removeIf(Set::isEmpty);
-    for (var entry : changedHoursByNode.entrySet()) {
-      compareWithPeers(entry.getKey(), entry.getValue());
-    }
-    ReconciledView.Sources sources = awaitAudit(batchesByNode);
-    checkNotRepaired(changedHoursByNode.keySet());
-    return sources;
-  }
-
-  private void compareWithPeers(String node, Set<Long> hourStartsMs)
-      throws IOException, InterruptedException {
-    Shard shard = client.environment().topology().getShardOfNode(node);
-    Set<String> equalReplicas = new HashSet<>(Set.of(node));
-    for (String peer : shard.getPeers(node)) {
-      boolean isEqual;
-      try {
-        isEqual = new ChangedHourComparison(client).compareHours(node, peer, hourStartsMs);
-      } catch (ServiceException | CompletionException _) {
-        // The peer counts toward no quorum.
-        continue;
-      }
-      if (!isEqual) {
-        throw gate.startReconciliation(scope.range());
-      }
-      equalReplicas.add(peer);
-    }
-    StatementGate.checkQuorum(shard, equalReplicas::contains);
-  }
-
-  private ReconciledView.Sources awaitAudit(Map<String, Coverage> batchesByNode)
-      throws IOException, InterruptedException {
     Clock clock = client.environment().clock();
     long startMs = clock.getMonotonicMs();
+    compareWithPeers(changedHoursByNode);
+    long comparedMs = clock.getMonotonicMs();
     // Giving up discards a long recount, and the next one has later batches to audit.
     long timeoutMs =
         usesBackgroundQueries
@@ -169,23 +154,51 @@ final class RecountingReader implements ReconciledView.Reader {
                 AUDIT_TIMEOUT_MS,
                 client.environment().settings().getMillis(QuerySettings.BACKGROUND_QUERY_TIMEOUT))
             : AUDIT_TIMEOUT_MS;
-    long nextSitePollMs = startMs + SITE_POLL_INTERVAL_MS;
-    while (true) {
-      ReconciledView.Sources sources = gate.findSources(scope, batchesByNode);
-      if (sources != null) {
-        return sources;
+    ReconciledView.Sources sources = audit.awaitAudit(scope, batchesByNode, timeoutMs);
+    checkNotRepaired(changedHoursByNode.keySet());
+    LOGGER.info(
+        "A statement's changed hours were compared with the peers in {} ms, and audited in {} ms",
+        comparedMs - startMs,
+        clock.getMonotonicMs() - comparedMs);
+    return sources;
+  }
+
+  private void compareWithPeers(Map<String, Set<Long>> hourStartsMsByNode)
+      throws IOException, InterruptedException {
+    Topology topology = client.environment().topology();
+    List<ReplicaPair> pairs = new ArrayList<>();
+    hourStartsMsByNode.forEach(
+        (node, hourStartsMs) ->
+            topology
+                .getShardOfNode(node)
+                .getPeers(node)
+                .forEach(peer -> pairs.add(new ReplicaPair(node, peer, hourStartsMs))));
+    List<Comparison> results =
+        ParallelCalls.callAll(
+            client.environment().threads(), pairs.size(), pairs, this::compareHours);
+    if (results.contains(Comparison.DIFFERENT)) {
+      throw gate.startReconciliation(scope.range());
+    }
+    hourStartsMsByNode.forEach(
+        (node, hourStartsMs) ->
+            StatementGate.checkQuorum(
+                topology.getShardOfNode(node),
+                name ->
+                    name.equals(node)
+                        || results.get(pairs.indexOf(new ReplicaPair(node, name, hourStartsMs)))
+                            == Comparison.EQUAL));
+  }
+
+  private Comparison compareHours(ReplicaPair pair) throws InterruptedException {
+    try {
+      if (new ChangedHourComparison(client).compareHours(pair.node, pair.peer, pair.hourStartsMs)) {
+        return Comparison.EQUAL;
       }
-      ServiceException refusal = gate.startReconciliation(scope.range());
-      if (clock.getMonotonicMs() - startMs >= timeoutMs) {
-        throw refusal;
-      } else if (clock.getMonotonicMs() >= nextSitePollMs) {
-        // No audit can end once a further site is cut off.
-        if (!scope.cutOffGroups().containsAll(gate.fetchPosition().cutOffGroups())) {
-          throw refusal;
-        }
-        nextSitePollMs = clock.getMonotonicMs() + SITE_POLL_INTERVAL_MS;
-      }
-      client.environment().threads().sleep(AUDIT_POLL_INTERVAL_MS);
+      LOGGER.info(
+          "replica={} shares no digest of a changed hour with replica={}", pair.node, pair.peer);
+      return Comparison.DIFFERENT;
+    } catch (ServiceException | CompletionException _) {
+      return Comparison.UNAVAILABLE;
     }
   }
 

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A replica's side of {@link ReconcileProtocol}. Its passes run one after another. */
 final class ReplicaReconciler implements AutoCloseable {
+  /** A statement recounts this many rows in about half a second, which is faster than a run. */
+  private static final long MAX_ROW_COUNT_WITHOUT_RUN = 3_000_000;
+
   private final NodeEnvironment environment;
   private final Replica replica;
   private final FailureDetector detector;
@@ -56,6 +59,11 @@ final class ReplicaReconciler implements AutoCloseable {
   /** The range of the last pass that a statement started, unless a difference was found since. */
   private volatile @Nullable TimeRange recountedRange;
 
+  /** Whether a pass for statements has ended since the start, and since the last difference. */
+  private volatile boolean hasCleanPass;
+
+  private volatile long lastAuditTimeMs;
+
   ReplicaReconciler(
       NodeEnvironment environment, Replica replica, FailureDetector detector, RepairRecords repairs)
       throws IOException {
@@ -70,6 +78,7 @@ final class ReplicaReconciler implements AutoCloseable {
     passes = new TaskQueue(environment.loop());
     audits = new TaskQueue(environment.loop());
     verified = VerifiedContents.read(environment.disk());
+    recordAuditCall();
     replica.setReplacementRecorder(this::recordDays);
     registerHandler(
         ReconcileProtocol.PASS,
@@ -89,10 +98,12 @@ final class ReplicaReconciler implements AutoCloseable {
     registerHandler(ReconcileProtocol.UNION, (_, request) -> mergeBatch(request));
     registerHandler(
         ReconcileProtocol.FIND_ABSENT,
-        (_, request) ->
-            runLookup(
-                request.body().requiredCoverage(),
-                snapshot -> snapshot.findAbsentBodies(ProbeCodec.decodeProbes(request.payload()))));
+        (_, request) -> {
+          recordAuditCall();
+          return runLookup(
+              request.body().requiredCoverage(),
+              snapshot -> snapshot.findAbsentBodies(ProbeCodec.decodeProbes(request.payload())));
+        });
     registerHandler(
         ReconcileProtocol.CHECK,
         (_, request) -> {
@@ -134,6 +145,17 @@ final class ReplicaReconciler implements AutoCloseable {
     }
   }
 
+  /** Returns when an audit last called this replica, or its start, by the monotonic clock. */
+  long getLastAuditTimeMs() {
+    return lastAuditTimeMs;
+  }
+
+  /** Blocks until the pass has ended. */
+  TaskStatus runBackgroundPass(TimeRange range) throws InterruptedException {
+    var request = new ReconcileProtocol.PassRequest(0, range, RunKind.BACKGROUND, false);
+    return Futures.await(passes.submitTask(state -> runPass(request, state)));
+  }
+
   VerifiedContents getVerifiedContents() {
     return verified;
   }
@@ -160,8 +182,13 @@ final class ReplicaReconciler implements AutoCloseable {
             });
   }
 
+  private void recordAuditCall() {
+    lastAuditTimeMs = environment.clock().getMonotonicMs();
+  }
+
   private CompletableFuture<Message<ReconcileProtocol.SumResponse>> listFoldSums(
       ReconcileProtocol.SumRequest request) {
+    recordAuditCall();
     try (StoreSnapshot snapshot = replica.pinSnapshot()) {
       ReconcileProtocol.checkCoverage(snapshot.getCoverage(), request.requiredCoverage());
     }
@@ -171,13 +198,9 @@ final class ReplicaReconciler implements AutoCloseable {
     summedRepairCount = status.completedRepairCount();
     return replica
         .getStore()
-        .takeFoldSum()
+        .takeFoldSums()
         .thenApplyAsync(
-            sum ->
-                Message.of(
-                    foldSums.addInterval(
-                        new FoldSumHistory.Interval(sum.batches(), sum.sum(), repaired),
-                        request.audited())),
+            sums -> Message.of(foldSums.addIntervals(sums, repaired, request.audited())),
             environment.loop());
   }
 
@@ -188,7 +211,7 @@ final class ReplicaReconciler implements AutoCloseable {
         recount.recountSnapshot(environment, snapshot, verified, segments);
     if (result == null) {
       // The next request for a statement then starts a run, which reports and repairs it.
-      recountedRange = null;
+      recordDifference();
       throw StatementGate.createError("the replica's rows or rollups differ from their recount");
     }
     return result;
@@ -281,11 +304,19 @@ final class ReplicaReconciler implements AutoCloseable {
         new ReplicaPass(client, replica, request, verified, segments, state, repairs)
             .verifyRange(schedule);
     if (!state.getStatus().differences().isEmpty()) {
-      recountedRange = null;
+      recordDifference();
     } else if (request.kind() == RunKind.STATEMENT) {
       recountedRange = request.range();
+      hasCleanPass = true;
+    } else if (request.kind() == RunKind.BACKGROUND) {
+      hasCleanPass = true;
     }
     VerifiedContents.FILE.write(environment.disk(), verified);
+  }
+
+  private void recordDifference() {
+    recountedRange = null;
+    hasCleanPass = false;
   }
 
   private void runAudit(ReconcileProtocol.AuditRequest request, TaskState state)
@@ -299,7 +330,13 @@ final class ReplicaReconciler implements AutoCloseable {
     VerifiedContents contents = verified;
     return new ReconcileProtocol.CheckResponse(
         ranges.stream().allMatch(range -> contents.containsRange(snapshot, range)),
-        ranges.stream().allMatch(this::isRecountable),
+        ranges.stream()
+            .allMatch(
+                range ->
+                    isRecounted(range)
+                        || (hasCleanPass
+                            && contents.countRowsToRecount(snapshot, range)
+                                <= MAX_ROW_COUNT_WITHOUT_RUN)),
         ranges.stream()
             .flatMap(range -> contents.listUnverifiedHours(snapshot, range).stream())
             .mapToLong(HourDigest::rowCount)
@@ -311,7 +348,7 @@ final class ReplicaReconciler implements AutoCloseable {
         new SnapshotWatermarks(environment.clock().getWallTimeMs(), snapshot.getWatermarksMs()));
   }
 
-  private boolean isRecountable(TimeRange range) {
+  private boolean isRecounted(TimeRange range) {
     TimeRange recounted = recountedRange;
     return recounted != null
         && recounted.fromMs() <= range.fromMs()

@@ -6,12 +6,16 @@ public enum RunKind {
   SCHEDULED,
   /** A statement waits, so the run soon continues without a node that answers nothing. */
   STATEMENT,
+  /** One replica's pass outside a run. See {@link BackgroundVerification}. */
+  BACKGROUND,
   /** An operator's run, which checks what has changed. */
   INCREMENTAL,
   /** An operator's run, which also repeats the checks that earlier runs completed. */
   FULL;
 
   long getNodeTimeoutMs() {
-    return this == STATEMENT ? StatementGate.NODE_TIMEOUT_MS : ReconcileProtocol.TIMEOUT_MS;
+    return this == STATEMENT || this == BACKGROUND
+        ? StatementGate.NODE_TIMEOUT_MS
+        : ReconcileProtocol.TIMEOUT_MS;
   }
 }

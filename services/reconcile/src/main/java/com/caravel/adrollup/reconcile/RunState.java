@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Collects the results of one run's threads. Thread-safe. */
 final class RunState {
@@ -25,6 +26,7 @@ final class RunState {
   }
 
   private final NodeEnvironment environment;
+  private final boolean logsResults;
   private final String id;
   private final Timestamp startedAt;
   private final Set<Difference> differences = new LinkedHashSet<>();
@@ -36,7 +38,9 @@ final class RunState {
   private long differenceCount;
   private boolean repaired;
 
-  RunState(NodeEnvironment environment) {
+  /** Unless logsResults is set, differences and errors are logged at the debug level. */
+  RunState(NodeEnvironment environment, boolean logsResults) {
+    this.logsResults = logsResults;
     this.environment = environment;
     id = HexFormat.of().toHexDigits(environment.random().nextLong());
     startedAt = getCurrentTime();
@@ -62,10 +66,12 @@ final class RunState {
 
   synchronized void addDifference(Difference difference) {
     if (!differences.contains(difference)) {
-      LOGGER.error(
-          "Reconciliation found a difference on node={}: {}",
-          difference.node(),
-          difference.detail());
+      LOGGER
+          .atLevel(logsResults ? Level.ERROR : Level.DEBUG)
+          .log(
+              "Reconciliation found a difference on node={}: {}",
+              difference.node(),
+              difference.detail());
       if (differenceCount++ < MAX_LISTED_DIFFERENCE_COUNT) {
         differences.add(difference);
       }
@@ -74,7 +80,9 @@ final class RunState {
 
   synchronized void addError(String error) {
     if (errors.add(error)) {
-      LOGGER.warn("Reconciliation is incomplete: {}", error);
+      LOGGER
+          .atLevel(logsResults ? Level.WARN : Level.DEBUG)
+          .log("Reconciliation is incomplete: {}", error);
     }
   }
 
@@ -96,6 +104,10 @@ final class RunState {
     status.differences().stream()
         .skip(previous == null ? 0 : previous.differences().size())
         .forEach(this::addDifference);
+  }
+
+  synchronized boolean hasFailedAudit() {
+    return auditsByTaskId.values().stream().anyMatch(status -> status.error() != null);
   }
 
   synchronized void recordPassStatus(String replica, TaskStatus status) {

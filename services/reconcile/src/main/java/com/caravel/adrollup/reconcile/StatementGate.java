@@ -17,22 +17,21 @@ import com.caravel.adrollup.query.session.SessionErrors;
 import com.caravel.adrollup.query.settings.QuerySettings;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether periods are closed and reconciled, and starts their reconciliation if necessary.
@@ -53,14 +52,12 @@ public final class StatementGate {
   private static final long RETRY_AFTER_MS = 1_000;
   private static final long WATERMARK_POLL_INTERVAL_MS = 50;
 
-  /** Exceeds the time by which an accepted event can be ahead of a central node's clock. */
-  private static final long FUTURE_MARGIN_MS = Duration.ofHours(2).toMillis();
-
   private final NodeEnvironment environment;
   private final Reconciler reconciler;
   private final QueryService queries;
   private final DiskRegistry disks;
   private final ReplicaPoller poller;
+  private final SourceAudit sourceAudit;
   private final SnapshotOperation<SnapshotCheck, Boolean> checkOperation;
   private final SnapshotOperation<SnapshotRecount, SnapshotRecount.Result> recountOperation;
 
@@ -74,6 +71,7 @@ public final class StatementGate {
     this.reconciler = reconciler;
     this.queries = queries;
     poller = new ReplicaPoller(environment, reconciler.getFailureDetector());
+    sourceAudit = new SourceAudit(environment, reconciler, this);
     EventLoop loop = environment.loop();
     checkOperation =
         new SnapshotOperation<>(
@@ -121,14 +119,20 @@ public final class StatementGate {
         pollReplicas(topology, List.of(span));
     checkBilledBatches(topology, billed, cutOffGroups, responsesByNode);
     // Like a stopped replica, one that has yet to verify span, as on a new disk, is not read.
-    responsesByNode.values().removeIf(response -> !response.verified() && !response.recountable());
+    Set<String> answeringNodes = Set.copyOf(responsesByNode.keySet());
+    if (!retainQuorum(topology, responsesByNode, ReconcileProtocol.CheckResponse::verified)
+        && !retainQuorum(
+            topology, responsesByNode, response -> response.verified() || response.recountable())) {
+      throw startReconciliation(span);
+    }
+    answeringNodes.stream()
+        .sorted()
+        .filter(name -> !responsesByNode.containsKey(name))
+        .forEach(name -> requestVerification(name, span));
+    omitUnauditedReplicas(topology, responsesByNode);
     Coverage minPosition =
         position.batches().union(selectCutOff(topology, billed.common(), cutOffGroups));
     Collection<ReconcileProtocol.CheckResponse> responses = responsesByNode.values();
-    if (!topology.getActiveShards().stream()
-        .allMatch(shard -> hasVerifiedQuorum(shard, responsesByNode))) {
-      throw startReconciliation(span);
-    }
     ViewScope scope =
         new ViewScope(
             topology,
@@ -137,7 +141,7 @@ public final class StatementGate {
             minPosition,
             watermarks.watermarkMsByGroup(),
             responsesByNode);
-    ReconciledView.Sources sources = findSources(scope, scope.getBatchesByNode());
+    ReconciledView.Sources sources = sourceAudit.auditSums(scope, scope.getBatchesByNode());
     if (sources == null) {
       throw startReconciliation(span);
     }
@@ -146,6 +150,7 @@ public final class StatementGate {
             ? new VerifiedReader(queries, checkOperation, scope, sources)
             : new RecountingReader(
                 this,
+                sourceAudit,
                 queries,
                 recountOperation,
                 new ReplicaClient(environment, reconciler.getFailureDetector(), NODE_TIMEOUT_MS),
@@ -184,13 +189,56 @@ public final class StatementGate {
     }
   }
 
-  private static boolean hasVerifiedQuorum(
-      Shard shard, Map<String, ReconcileProtocol.CheckResponse> responsesByNode) {
+  /**
+   * Removes the responses that do not meet condition, if that leaves two replicas of every shard
+   * whose expired days are verified. Returns whether it does.
+   */
+  private static boolean retainQuorum(
+      Topology topology,
+      Map<String, ReconcileProtocol.CheckResponse> responsesByNode,
+      Predicate<ReconcileProtocol.CheckResponse> condition) {
+    if (!topology.getActiveShards().stream()
+        .allMatch(shard -> hasQuorum(shard, responsesByNode, condition))) {
+      return false;
+    }
+    responsesByNode.values().removeIf(condition.negate());
+    return true;
+  }
+
+  private static boolean hasQuorum(
+      Shard shard,
+      Map<String, ReconcileProtocol.CheckResponse> responsesByNode,
+      Predicate<ReconcileProtocol.CheckResponse> condition) {
     return shard.replicas().stream()
             .flatMap(name -> Stream.ofNullable(responsesByNode.get(name)))
-            .filter(ReconcileProtocol.CheckResponse::expiredDaysVerified)
+            .filter(condition.and(ReconcileProtocol.CheckResponse::expiredDaysVerified))
             .count()
         >= QUORUM;
+  }
+
+  /** A replica's latest pass can have read batches that no statement needs from its peers. */
+  private void omitUnauditedReplicas(
+      Topology topology, Map<String, ReconcileProtocol.CheckResponse> responsesByNode)
+      throws IOException {
+    AuditProgress progress = reconciler.readLocalAuditProgress();
+    Predicate<ReconcileProtocol.CheckResponse> isAudited =
+        response -> progress.selectPending(response.sourceBatches(), topology).isEmpty();
+    // A recount reads later batches in any case.
+    if (responsesByNode.values().stream().allMatch(ReconcileProtocol.CheckResponse::verified)) {
+      var _ = retainQuorum(topology, responsesByNode, isAudited);
+    }
+  }
+
+  private void requestVerification(String nodeName, TimeRange range) {
+    var _ =
+        environment
+            .rpc()
+            .call(
+                nodeName,
+                Lane.CONTROL,
+                ReconcileProtocol.VERIFY,
+                Message.of(range),
+                ReconcileProtocol.TIMEOUT_MS);
   }
 
   static void checkQuorum(Shard shard, Predicate<String> isAvailable) {
@@ -303,46 +351,6 @@ public final class StatementGate {
   Map<String, ReconcileProtocol.CheckResponse> pollReplicas(
       Topology topology, List<TimeRange> ranges) throws InterruptedException {
     return poller.pollReplicas(topology, ranges);
-  }
-
-  /**
-   * Returns the sources of a statement that has read batchesByNode, with the unreadable batches
-   * that may have events of its range; or null if an audit can still read some of them.
-   */
-  ReconciledView.@Nullable Sources findSources(ViewScope scope, Map<String, Coverage> batchesByNode)
-      throws IOException, InterruptedException {
-    Coverage batches = batchesByNode.values().stream().reduce(Coverage.EMPTY, Coverage::union);
-    AuditProgress progress = reconciler.readAuditProgress();
-    Coverage pending = progress.selectPending(batches, environment.topology());
-    SiteLogs logs = new SiteLogs(environment, reconciler.getFailureDetector(), NODE_TIMEOUT_MS);
-    logs.locateBatches(pending);
-    if (!logs.selectUnreachable(pending).equals(pending)
-        || !scope
-            .cutOffGroups()
-            .containsAll(
-                logs.findUnreachableGroups(group -> !pending.filterByGroup(group).isEmpty()))) {
-      return null;
-    }
-    // A backfill can have any earlier time, so only a later period is certain to be unaffected.
-    List<UnauditedRange> unauditedRanges =
-        Stream.concat(
-                progress.listDeleted(environment.topology().getLostCoverage()).stream()
-                    .filter(
-                        deleted ->
-                            scope.range().fromMs()
-                                < Objects.requireNonNull(deleted.detectedAt()).epochMs()
-                                    + FUTURE_MARGIN_MS),
-                UnauditedRange.splitByGroup(pending, UnauditedRange.Reason.UNREACHABLE, null)
-                    .stream())
-            .toList();
-    return new ReconciledView.Sources(
-        ReadPosition.of(
-            scope.topology().getActiveShards(),
-            shard ->
-                shard.replicas().stream()
-                    .map(name -> batchesByNode.getOrDefault(name, Coverage.EMPTY))
-                    .reduce(Coverage.EMPTY, Coverage::union)),
-        unauditedRanges);
   }
 
   /**

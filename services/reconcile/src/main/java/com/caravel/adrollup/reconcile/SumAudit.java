@@ -58,12 +58,19 @@ final class SumAudit {
             .toList();
   }
 
-  /** Adds the accepted part of batches, and its number of events to state. */
+  /**
+   * Adds the accepted part of batches, and its number of events to state.
+   *
+   * @param audited the batches whose sums the replicas may forget
+   * @throws ServiceException unless two replicas of each shard answer
+   */
   void auditBatches(Coverage batches, Coverage audited, TaskState state)
       throws InterruptedException {
+    endIntervalsOfInactiveShards(audited);
     Map<String, ReconcileProtocol.SumResponse> responsesByReplica =
         new AuditedReplicas(client, state)
             .fetchFoldSums(shards, new ReconcileProtocol.SumRequest(batches, audited));
+    shards.forEach(shard -> StatementGate.checkQuorum(shard, responsesByReplica::containsKey));
     List<Coverage> folded =
         responsesByReplica.values().stream()
             .flatMap(response -> response.intervals().stream())
@@ -81,7 +88,25 @@ final class SumAudit {
       eventCount += range.isIn(accepted) ? range.sums.eventCount() : 0;
     }
     state.addRows(eventCount);
-    LOGGER.info("Audited {} log events by their sums", eventCount);
+    LOGGER.debug("Audited {} log events by their sums", eventCount);
+  }
+
+  /** Otherwise the first sums of a split's children would include their copy of the parent. */
+  private void endIntervalsOfInactiveShards(Coverage audited) {
+    var request = Message.of(new ReconcileProtocol.SumRequest(Coverage.EMPTY, audited));
+    for (Shard shard : environment.topology().shards()) {
+      for (String replica : shards.contains(shard) ? List.<String>of() : shard.replicas()) {
+        var _ =
+            environment
+                .rpc()
+                .call(
+                    replica,
+                    Lane.BACKLOG,
+                    ReconcileProtocol.GET_FOLD_SUMS,
+                    request,
+                    ReconcileProtocol.TIMEOUT_MS);
+      }
+    }
   }
 
   /** Returns the batches whose sums agree on two replicas of a shard, and differ on none. */
@@ -230,7 +255,7 @@ final class SumAudit {
       }
     } catch (ServiceException | CompletionException | InterruptedException e) {
       // Site nodes of earlier releases lack the endpoint.
-      LOGGER.info(
+      LOGGER.debug(
           "The audit by sums omits stream={} of node={}: {}", stream, siteNode, e.getMessage());
     }
   }

@@ -43,6 +43,17 @@ final class TaskQueue implements AutoCloseable {
     return CompletableFuture.completedFuture(Message.of(state.getStatus()));
   }
 
+  /** Queues task, which no coordinator polls. Thread-safe. */
+  CompletableFuture<TaskStatus> submitTask(Task task) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          TaskState state = new TaskState();
+          runTask(task, state);
+          return state.getStatus();
+        },
+        executor);
+  }
+
   @Override
   public void close() {
     executor.shutdown();

@@ -63,6 +63,19 @@ record VerifiedContents(
     return Hours.listHours(snapshot, range).stream().filter(hour -> !hours.contains(hour)).toList();
   }
 
+  /** Returns a bound on the raw rows that a recount of range reads, for hours and for rollups. */
+  long countRowsToRecount(StoreSnapshot snapshot, TimeRange range) {
+    long rowCount = 0;
+    for (var day : Hours.groupByDay(Hours.listHours(snapshot, range)).entrySet()) {
+      List<HourDigest> recounted =
+          rollupFiles.containsAll(listRollupFiles(snapshot, day.getKey(), range))
+              ? day.getValue().stream().filter(hour -> !hours.contains(hour)).toList()
+              : Hours.listHours(snapshot, new TimeRange(day.getKey(), day.getKey() + DAY_MS));
+      rowCount += recounted.stream().mapToLong(HourDigest::rowCount).sum();
+    }
+    return rowCount;
+  }
+
   /** Returns a mutable copy of hours, without those in range that are not among currentHours. */
   Set<HourDigest> retainHours(List<HourDigest> currentHours, TimeRange range) {
     Set<HourDigest> current = new HashSet<>(currentHours);

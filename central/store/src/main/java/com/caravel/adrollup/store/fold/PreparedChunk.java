@@ -54,6 +54,9 @@ public final class PreparedChunk {
 
   final RowBuffer storedRows;
 
+  /** The sum of the digest terms of the incoming rows. */
+  private final long termSum;
+
   /** The lookups in segments that {@link SegmentLookups} has yet to take. */
   final List<SegmentLookups.Candidates> pendingLookups = new ArrayList<>();
 
@@ -85,6 +88,19 @@ public final class PreparedChunk {
     computeKeys();
     bodyHashes = computeBodyHashes(slices, targetRows);
     storedKeys = memtable.storeKeys(sortKeys, bodyHashes);
+    termSum = sumDigestTerms();
+  }
+
+  public long getTermSum() {
+    return termSum;
+  }
+
+  private long sumDigestTerms() {
+    long sum = 0;
+    for (int row = 0; row < bodyHashes.length; row++) {
+      sum += BodyHasher.computeDigestTerm(bodyHashes[row], rows.getSavedAtMs(row), false);
+    }
+    return sum;
   }
 
   /**

@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.store.Conflict;
 import com.caravel.adrollup.store.FoldResult;
 import com.caravel.adrollup.store.error.CorruptStoreException;
@@ -22,7 +23,10 @@ import com.caravel.adrollup.transport.WorkerPool;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
@@ -44,11 +48,16 @@ final class FoldExecutor {
   private static final int MAX_LOGGED_CONFLICTS_PER_SECOND = 10;
 
   private record Outcome(
-      MemtableView memtable, List<FoldResult> results, List<Conflict> conflicts, long copySum) {}
+      MemtableView memtable,
+      List<FoldResult> results,
+      List<Conflict> conflicts,
+      long copySum,
+      Map<String, Long> termSumsByGroup) {}
 
   private final StoreState state;
   private volatile FoldResult totals = FoldResult.EMPTY;
   private long copySum;
+  private final Map<String, Long> termSumsByGroup = new HashMap<>();
 
   /** Weak, so that an idle store does not keep the objects of replaced files. */
   private WeakReference<DaySegments> lastDays = new WeakReference<>(null);
@@ -70,6 +79,11 @@ final class FoldExecutor {
     return copySum;
   }
 
+  /** Returns the sum of {@link PreparedChunk#getTermSum} over the folds of each site group. */
+  Map<String, Long> getTermSumsByGroup() {
+    return Map.copyOf(termSumsByGroup);
+  }
+
   /**
    * Folds and publishes requests, and returns their results. Corruption leaves the store unchanged.
    */
@@ -81,7 +95,11 @@ final class FoldExecutor {
         groups.isEmpty()
             ? CompletableFuture.completedFuture(
                 new Outcome(
-                    active, Collections.nCopies(requests.size(), FoldResult.EMPTY), List.of(), 0))
+                    active,
+                    Collections.nCopies(requests.size(), FoldResult.EMPTY),
+                    List.of(),
+                    0,
+                    Map.of()))
             : state.runPinned(view -> foldBatches(view, requests, groups));
     return outcome.thenApply(result -> publishOutcome(requests, result));
   }
@@ -165,11 +183,18 @@ final class FoldExecutor {
     ChunkInserter inserter = new ChunkInserter(memtable);
     List<FoldResult> results = new ArrayList<>();
     long copySum = 0;
+    Map<String, Long> termSumsByGroup = new HashMap<>();
     int start = 0;
     for (FoldRequest request : requests) {
       int end = start + request.groupBatches(MIN_TASK_ROWS).size();
+      List<PreparedChunk> chunks = concatenateLists(chunksByGroup.subList(start, end));
+      Set<StreamId> streams = request.progress().coverage().getStreams();
+      if (streams.size() == 1) {
+        String group = streams.iterator().next().group();
+        chunks.forEach(chunk -> termSumsByGroup.merge(group, chunk.getTermSum(), Long::sum));
+      }
       try {
-        results.add(inserter.insertChunks(concatenateLists(chunksByGroup.subList(start, end))));
+        results.add(inserter.insertChunks(chunks));
       } catch (CorruptStoreException e) {
         throw new IllegalStateException("A fold found corruption after it changed the memtable", e);
       }
@@ -177,7 +202,8 @@ final class FoldExecutor {
       copySum += request.progress().coverage().isEmpty() ? 0 : requestCopySum;
       start = end;
     }
-    return new Outcome(memtable.createView(), results, inserter.getConflicts(), copySum);
+    return new Outcome(
+        memtable.createView(), results, inserter.getConflicts(), copySum, termSumsByGroup);
   }
 
   private List<FoldResult> publishOutcome(List<FoldRequest> requests, Outcome outcome) {
@@ -185,6 +211,7 @@ final class FoldExecutor {
         requests.stream().map(FoldRequest::progress).reduce(Progress::union).orElseThrow();
     state.setView(state.getView().addFold(outcome.memtable(), progress));
     copySum += outcome.copySum();
+    outcome.termSumsByGroup().forEach((group, sum) -> termSumsByGroup.merge(group, sum, Long::sum));
     totals = outcome.results().stream().reduce(getTotals(), FoldResult::plus);
     outcome.conflicts().forEach(this::logConflict);
     return outcome.results();

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.store.FoldSum;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.segment.Segment;
@@ -8,13 +9,15 @@ import com.caravel.adrollup.store.segment.SegmentMetadata;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.StoreView;
 import com.caravel.adrollup.transport.WorkerPool;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Implements {@link com.caravel.adrollup.store.ShardStore#takeFoldSum}. For the event loop only.
+ * Implements {@link com.caravel.adrollup.store.ShardStore#takeFoldSums}. For the event loop only.
  */
 final class FoldLedger {
   private final StoreState state;
@@ -25,13 +28,15 @@ final class FoldLedger {
    * Sums of the digest terms of all bodies, winners or not.
    *
    * @param otherSum that of the unflushed rows, and of all copies that were not stored
+   * @param termSumsByGroup those of the rows that were passed to folds
    */
   private record Checkpoint(
       Coverage coverage,
       long rawFloorMs,
       NavigableMap<Long, Long> flushedSumsByDay,
-      long otherSum) {
-    static Checkpoint of(StoreView view, long copySum) {
+      long otherSum,
+      Map<String, Long> termSumsByGroup) {
+    static Checkpoint of(StoreView view, long copySum, Map<String, Long> termSumsByGroup) {
       NavigableMap<Long, Long> sumsByDay = new TreeMap<>();
       for (Partition partition : view.version().getContents().partitions()) {
         for (Segment segment : partition.segments()) {
@@ -51,13 +56,36 @@ final class FoldLedger {
                       memtable.computeChecksum(null, rawFloorMs, Long.MAX_VALUE, Long.MAX_VALUE))
               .sum();
       return new Checkpoint(
-          view.progress().coverage(), rawFloorMs, sumsByDay, unflushedSum + copySum);
+          view.progress().coverage(),
+          rawFloorMs,
+          sumsByDay,
+          unflushedSum + copySum,
+          termSumsByGroup);
     }
 
     /** Leaves out the days that have expired since earlier. */
-    FoldSum subtractEarlier(Checkpoint earlier) {
-      return new FoldSum(
-          coverage.difference(earlier.coverage), sumFrom(rawFloorMs) - earlier.sumFrom(rawFloorMs));
+    List<FoldSum> subtractEarlier(Checkpoint earlier) {
+      Coverage batches = coverage.difference(earlier.coverage);
+      long unattributedSum =
+          sumFrom(rawFloorMs) - earlier.sumFrom(rawFloorMs) - (sumTerms() - earlier.sumTerms());
+      return batches.getStreams().stream()
+          .map(StreamId::group)
+          .distinct()
+          .map(
+              group ->
+                  new FoldSum(
+                      group,
+                      batches.filterByGroup(group),
+                      unattributedSum + getTermSum(group) - earlier.getTermSum(group)))
+          .toList();
+    }
+
+    private long getTermSum(String group) {
+      return termSumsByGroup.getOrDefault(group, 0L);
+    }
+
+    private long sumTerms() {
+      return termSumsByGroup.values().stream().mapToLong(Long::longValue).sum();
     }
 
     private long sumFrom(long floorMs) {
@@ -70,15 +98,20 @@ final class FoldLedger {
     this.state = state;
     this.folds = folds;
     lastCheckpoint =
-        CompletableFuture.completedFuture(Checkpoint.of(state.getView(), folds.getCopySum()));
+        CompletableFuture.completedFuture(
+            Checkpoint.of(state.getView(), folds.getCopySum(), folds.getTermSumsByGroup()));
   }
 
-  CompletableFuture<FoldSum> takeSum() {
+  CompletableFuture<List<FoldSum>> takeSums() {
     StoreView view = state.getView();
     long copySum = folds.getCopySum();
+    Map<String, Long> termSumsByGroup = folds.getTermSumsByGroup();
     CompletableFuture<Checkpoint> previous = lastCheckpoint;
     // It reads only footers and memtables, which are on the heap, so it needs no pin.
-    lastCheckpoint = state.getLoop().offload(WorkerPool.DISK, () -> Checkpoint.of(view, copySum));
+    lastCheckpoint =
+        state
+            .getLoop()
+            .offload(WorkerPool.DISK, () -> Checkpoint.of(view, copySum, termSumsByGroup));
     return lastCheckpoint.thenCombine(previous, Checkpoint::subtractEarlier);
   }
 }

@@ -139,8 +139,8 @@ public final class LogStructuredStore implements ShardStore {
   }
 
   @Override
-  public CompletableFuture<FoldSum> takeFoldSum() {
-    return ledger.takeSum();
+  public CompletableFuture<List<FoldSum>> takeFoldSums() {
+    return ledger.takeSums();
   }
 
   @Override

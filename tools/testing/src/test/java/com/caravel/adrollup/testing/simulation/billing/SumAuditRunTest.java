@@ -33,7 +33,14 @@ class SumAuditRunTest {
     Settings settings =
         Settings.DEFAULTS
             .withAll(BillingClient.SETTINGS)
-            .withAll(Map.of("reconcile_interval", "1h", "flush_interval", "1s"));
+            .withAll(
+                Map.of(
+                    "reconcile_interval",
+                    "1h",
+                    "reconcile_audit_interval",
+                    "1h",
+                    "flush_interval",
+                    "1s"));
     BillingClient client =
         new BillingClient(1, Simulation.createTopology(List.of("east"), 1, settings));
     SimulatedCluster cluster = client.run.getCluster();
