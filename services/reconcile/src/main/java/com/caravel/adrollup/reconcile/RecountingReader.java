@@ -18,9 +18,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.slf4j.Logger;
@@ -142,7 +144,7 @@ final class RecountingReader implements ReconciledView.Reader {
           .computeIfAbsent(snapshot.node(), _ -> new HashSet<>())
           .addAll(snapshot.changedHourStartsMs());
     }
-    changedHoursByNode.values().removeIf(Set::isEmpty);
+
     Clock clock = client.environment().clock();
     long startMs = clock.getMonotonicMs();
     compareWithPeers(changedHoursByNode);
@@ -191,7 +193,8 @@ final class RecountingReader implements ReconciledView.Reader {
 
   private Comparison compareHours(ReplicaPair pair) throws InterruptedException {
     try {
-      if (new ChangedHourComparison(client).compareHours(pair.node, pair.peer, pair.hourStartsMs)) {
+      if (new ChangedHourComparison(client)
+          .compareHours(pair.node, pair.peer, scope.range(), pair.hourStartsMs)) {
         return Comparison.EQUAL;
       }
       LOGGER.info(
@@ -202,14 +205,17 @@ final class RecountingReader implements ReconciledView.Reader {
     }
   }
 
-  /** The comparisons say nothing about the snapshots of a node whose rows were repaired since. */
-  private void checkNotRepaired(Set<String> nodes) throws InterruptedException {
+  /**
+   * The comparisons and the audit say nothing about the snapshots that precede a repair, which may
+   * have omitted some of readNodes.
+   */
+  private void checkNotRepaired(Set<String> readNodes) throws InterruptedException {
     Map<String, ReconcileProtocol.CheckResponse> responsesByNode =
         gate.pollReplicas(scope.topology(), List.of());
-    for (String node : nodes) {
-      ReconcileProtocol.CheckResponse before = scope.responsesByNode().get(node);
+    for (String node : new TreeSet<>(scope.responsesByNode().keySet())) {
+      long repairToken = Objects.requireNonNull(scope.responsesByNode().get(node)).repairToken();
       ReconcileProtocol.CheckResponse after = responsesByNode.get(node);
-      if (before == null || after == null || before.repairToken() != after.repairToken()) {
+      if (after == null ? readNodes.contains(node) : after.repairToken() != repairToken) {
         throw StatementGate.createError(
             "replica=%s was repaired or unavailable while the statement read it".formatted(node));
       }

@@ -40,10 +40,17 @@ public final class BillingCluster implements AutoCloseable {
 
   public final TestCluster nodes;
 
+  /** Only runs and statements audit the logs of this cluster. */
   BillingCluster(Path root) throws Exception {
     this(
         root,
-        Map.of(StoreSettings.ROLLUP_MIN_ROWS.key(), "1", ReconcileSettings.AUDIT_NODES.key(), "3"));
+        Map.of(
+            StoreSettings.ROLLUP_MIN_ROWS.key(),
+            "1",
+            ReconcileSettings.AUDIT_NODES.key(),
+            "3",
+            ReconcileSettings.AUDIT_INTERVAL.key(),
+            "1h"));
   }
 
   public BillingCluster(Path root, Map<String, String> settings) throws Exception {

@@ -165,6 +165,7 @@ class StatementGateTest {
     ReconciledView view = openView();
 
     assertThat(readCostMicros(view)).isEqualTo(5);
+    view.confirmReads();
     assertThat(view.getCutOffSites()).containsExactly("east");
     assertThat(view.getUnauditedRanges())
         .filteredOn(range -> range.reason() == UnauditedRange.Reason.UNREACHABLE)

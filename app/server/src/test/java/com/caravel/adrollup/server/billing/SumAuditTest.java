@@ -8,6 +8,7 @@ import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.reconcile.ReconcileSettings;
 import com.caravel.adrollup.store.ShardStore;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpResponse;
@@ -32,7 +33,7 @@ class SumAuditTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path root) throws Exception {
-    cluster = new BillingCluster(root, Map.of(), 2);
+    cluster = new BillingCluster(root, Map.of(ReconcileSettings.AUDIT_INTERVAL.key(), "1h"), 2);
     sendEvents(createEvents(10, 0));
     cluster.reconcile(false);
   }
