@@ -174,6 +174,11 @@ final class RecordingClient implements AutoCloseable {
     return sendRequest(createRequest(node, path, tokens.admin()), READ_TIMEOUT);
   }
 
+  /** Requests the schema that siteNode knows, which is not recorded. */
+  Response fetchSchema(ClusterFile.Node siteNode) throws InterruptedException {
+    return sendRequest(createRequest(siteNode, "/v1/schema", tokens.ingest()), PROBE_TIMEOUT);
+  }
+
   /** Returns the values of node's metrics that have no labels; none if it does not respond. */
   Map<String, Double> fetchMetrics(ClusterFile.Node node) throws InterruptedException {
     return UNLABELED_METRIC

@@ -64,11 +64,7 @@ final class WriterRun {
       RecordingClient client, ClusterFile.Node siteNode, WriteLoad writes, DeclaredFields fields)
       throws InterruptedException {
     List<String> states =
-        client
-            .fetchPath(siteNode, "/v1/schema")
-            .parseBody()
-            .path("declarations")
-            .findValuesAsText("state");
+        client.fetchSchema(siteNode).parseBody().path("declarations").findValuesAsText("state");
     if (!states.isEmpty() && states.stream().allMatch("active"::equals)) {
       writes.useDeclaredFields(fields);
     }
