@@ -31,7 +31,7 @@ Five slower replicas stayed behind for minutes. Their samples and the code show 
 ## A limit under queries
 
 A replica that answers 15 queries a second folds at most 48,000 backlog events per second and core, which is 6.1M/s on those machines. A lagging replica gets no queries, so it has no limit,
-and catches up. The gain for reports is not measured.
+and catches up.
 
 | Option | Outcome |
 |---|---|
@@ -46,3 +46,24 @@ and catches up. The gain for reports is not measured.
 ## Second run of three billion events
 
 The question: with the changes above, does every replica finish, at 5M events/s or more, and what then sets report p99? The plan and machines are those of the first run.
+
+Commit 4f9e22a5, one run. The link was cut from second 179 to 418, which is 8 s later than planned.
+
+| | First run | Second run |
+|---|---|---|
+| 3 billion events acknowledged | 147 s | 134 s, or 22M/s |
+| Folds' cores, of 384 | 120 to 140 | 33 to 44 |
+| Backlog events/s, at 70 and at 250 ms | 9M to 12M; 6M to 8M | 6.1M; 5.9M, which is the limit under queries |
+| From the cut's end until visible: half / 90% / last | 468 / 614 s / never | 590 / 590 s / three replicas had 10% left after 660 s |
+| Report p99 during the cut; at 70 ms; at 250 ms; with killed nodes | 0.2 to 0.9; 3.0; 3.6 s | 0.30; 1.4; 0.69; 0.72 s |
+| Fresh events at the other sites, p99 | 2.4 to 3.7 s | 1.1 to 2.3 s, until the overload below |
+
+A fold took 1.5 to 1.9 µs an event and replica instead of 4 to 5.5, after [filters were divided by time](filters-by-time.md). That change and the limit share the gain for reports.
+
+| Fault | Evidence | Change |
+|---|---|---|
+| The limit's burst of 10 s stalled all reports for 2 s whenever the link returned. It set the p99 at 70 ms, and the 2.2 s of the second cut. | 64M folds/s and 4.6 GB/s on the central network; reports that called no shard took 2 s too. | The burst is 1 s. |
+| Two machines lost 30 to 50% of their CPU time to their hosts. They got no queries, so they had no limit and led their shards. Their healthy peers then read their handoff logs, one block of 2 MiB in each round trip, at half the replay's rate. | Those peers were two thirds idle. | A response has up to 16 MiB, read in parallel. `LaggingReplicaTest` fails with one block. |
+| Once most groups had finished, those peers' watermarks were behind, so all reports of two shards went to the slow machines. 22% of the last phase's reports were refused, and fresh events took 14 s. | 1,700 tasks were queued on one node, while the cluster was 70% idle. | None besides the last row's. A shard whose only current replica is slow still refuses reports. |
+
+Neither change has run at this size. The groups finished up to 100 s apart, because the last one alone carries about 1.2M events/s at 250 ms. Events of the second cut waited up to 270 s.

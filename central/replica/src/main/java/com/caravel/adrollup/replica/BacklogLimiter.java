@@ -9,8 +9,8 @@ import java.util.concurrent.atomic.LongAdder;
  * behind. Event loop only, except for {@link #recordQuery}.
  */
 final class BacklogLimiter {
-  /** A backlog of this much time at the limit is folded at once, as after a short outage. */
-  private static final long BURST_MS = 10_000;
+  /** A backlog of this much time at the limit is folded at once, as after a change of mirror. */
+  private static final long BURST_MS = 1_000;
 
   private static final long QUERY_WINDOW_MS = 2_000;
   private static final long MIN_QUERIES_PER_SECOND = 15;

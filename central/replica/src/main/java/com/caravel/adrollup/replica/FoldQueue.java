@@ -119,6 +119,11 @@ final class FoldQueue {
         : 0;
   }
 
+  /** Returns the size of the one request that reads the backlog of all groups from a peer. */
+  int getHandoffRequestBytes() {
+    return maxQueuedBytes / MIN_REQUESTS_PER_QUEUE;
+  }
+
   /** Thread-safe. */
   BacklogLimiter getBacklogLimiter() {
     return backlogLimiter;

@@ -79,6 +79,10 @@ final class HandoffBlock {
     return cumulativeCoverage;
   }
 
+  int getContentBytes() {
+    return contentBytes;
+  }
+
   /** Returns the heap that the block takes, or its file's size once it has one. */
   long getSizeBytes() {
     return frames == null ? fileBytes : contentBytes + (long) ENTRY_OVERHEAD_BYTES * entries.size();

@@ -83,7 +83,10 @@ final class HandoffLog {
     limitMemory();
   }
 
-  /** Answers with the oldest block that has a requested batch. */
+  /**
+   * Answers with the oldest blocks that have a requested batch. They are read in parallel, because
+   * the delays of a slow node would otherwise limit the rate of its peers.
+   */
   CompletableFuture<Message<HandoffResponse>> readBatches(HandoffRequest request) {
     if (!request.range().equals(context.range())) {
       throw ServiceException.invalidRequest(
@@ -94,8 +97,35 @@ final class HandoffLog {
       return CompletableFuture.completedFuture(
           Message.of(new HandoffResponse(List.of(), coverage, false)));
     }
-    HandoffBlock block = findFirstBlock(requested);
-    boolean hasMore = !block.equals(blocks.getLast());
+    int startIndex = blocks.indexOf(findFirstBlock(requested));
+    int endIndex = startIndex + 1;
+    for (long byteCount = blocks.get(startIndex).getContentBytes();
+        endIndex < blocks.size();
+        endIndex++) {
+      byteCount += blocks.get(endIndex).getContentBytes();
+      if (byteCount > request.maxBytes()) {
+        break;
+      }
+    }
+    boolean hasMore = endIndex < blocks.size();
+    List<CompletableFuture<Message<List<BatchRun>>>> reads =
+        List.copyOf(blocks.subList(startIndex, endIndex)).stream()
+            .filter(block -> requested.intersects(block.getCoverage()))
+            .map(block -> readBlock(block, requested))
+            .toList();
+    return Futures.collectAll(reads)
+        .thenApply(
+            parts ->
+                new Message<>(
+                    new HandoffResponse(
+                        parts.stream().flatMap(part -> part.body().stream()).toList(),
+                        coverage,
+                        hasMore),
+                    parts.stream().flatMap(part -> part.payloadParts().stream()).toList()));
+  }
+
+  private CompletableFuture<Message<List<BatchRun>>> readBlock(
+      HandoffBlock block, Coverage requested) {
     return block
         .readEntries(requested)
         .whenComplete(
@@ -104,12 +134,7 @@ final class HandoffLog {
                 LOGGER.warn("Cannot read a handoff file: {}", Futures.unwrap(failure).toString());
                 removeBlocks(blocks.indexOf(block) + 1);
               }
-            })
-        .thenApply(
-            entries ->
-                new Message<>(
-                    new HandoffResponse(entries.body(), coverage, hasMore),
-                    entries.payloadParts()));
+            });
   }
 
   /** Removes batches and all earlier ones. A peer that lacks batches needs a row repair anyway. */

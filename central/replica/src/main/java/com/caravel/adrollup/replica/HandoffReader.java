@@ -187,7 +187,8 @@ final class HandoffReader {
           peer.getNodeName(),
           Lane.BACKLOG,
           ReplicaProtocol.READ_HANDOFF,
-          new ReplicaProtocol.HandoffRequest(context.range(), requested),
+          new ReplicaProtocol.HandoffRequest(
+              context.range(), requested, foldQueue.getHandoffRequestBytes()),
           context.scaleTimeoutMs(REQUEST_TIMEOUT_MS),
           response -> acceptResponse(peer, response, !requested.equals(missing)));
     }

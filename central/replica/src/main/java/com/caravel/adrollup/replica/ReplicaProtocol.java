@@ -124,11 +124,15 @@ public final class ReplicaProtocol {
       Coverage handoffCoverage,
       LagMonitor.Report lag) {}
 
-  /** Asks for the oldest batches of missing. The caller's shard must have the same range. */
-  record HandoffRequest(HashRange range, Coverage missing) {}
+  /**
+   * Asks for the oldest batches of missing. The caller's shard must have the same range.
+   *
+   * @param maxBytes limits the blocks that are read, unless the first one is larger
+   */
+  record HandoffRequest(HashRange range, Coverage missing, int maxBytes) {}
 
   /**
-   * One block of a {@link HandoffLog}.
+   * Consecutive blocks of a {@link HandoffLog}.
    *
    * @param offered all batches in the log
    * @param hasMore whether later blocks exist

@@ -65,6 +65,24 @@ class LaggingReplicaTest {
         .isGreaterThan(fixture.simulation.getTimeMs() - 5_000);
   }
 
+  @Test
+  void readsManyBlocksOfAPeersLogInEachRoundTrip() {
+    var fixture = new ReplicationFixture(1, 1, Settings.DEFAULTS);
+    String replica = fixture.getCandidate(2);
+    fixture.writeFor(2_000);
+    fixture.setPaused(replica, true);
+    // A block has the batches of 2 s, so one block in each round trip would take 9 s.
+    fixture.writeFor(60_000);
+    for (int rank = 0; rank < 2; rank++) {
+      fixture.simulation.getNetwork().setLatencyMs(replica, fixture.getCandidate(rank), 150);
+    }
+
+    fixture.setPaused(replica, false);
+
+    fixture.awaitConvergence(4_000);
+    assertThat(fixture.getReplica(replica).getHandoffBatchCount()).isGreaterThan(1_000);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void limitsTheRateOfABacklogOnlyWhileItAnswersQueries(boolean hasQueries) {
@@ -82,10 +100,10 @@ class LaggingReplicaTest {
       fixture.simulation.runFor(50);
     }
 
-    // Two cores get 1,000 rows a second, for a burst of 10 s and the 10 s since the cut. A task has
+    // Two cores get 1,000 rows a second, for a burst of 1 s and the 10 s since the cut. A task has
     // up to 8,192.
     assertThat(replica.getStatus().getStoredEventCount())
-        .isBetween(hasQueries ? 15_000L : 60_000L, hasQueries ? 30_000L : 60_000L);
+        .isBetween(hasQueries ? 6_000L : 60_000L, hasQueries ? 20_000L : 60_000L);
     fixture.awaitConvergence(5_000);
   }
 }
