@@ -191,7 +191,8 @@ public final class QueryService {
             SessionOptions.NO_COST_LIMIT,
             false,
             environment.settings().getMillis(QuerySettings.QUERY_TIMEOUT),
-            Striping.DISABLED);
+            Striping.DISABLED,
+            /* revocable= */ false);
     ShardTask<T> task = new ShardTask<>(0, true, (_, control) -> work.apply(control), () -> {});
     // The caller's cancellation stops the work, so a predicted timeout does not end it early.
     SessionAdmission session =

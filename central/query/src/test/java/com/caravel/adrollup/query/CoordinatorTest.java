@@ -78,6 +78,28 @@ class CoordinatorTest {
   }
 
   @Test
+  void revokedReportStartsAgainOnceAndFreesItsSnapshots() {
+    CompletableFuture<Answer> answer =
+        cluster.runQuery(
+            COORDINATOR, TimedCluster.createQuery(ADVERTISER), 2_000, 1, QueryKind.REPORT);
+    simulation.runFor(500);
+    List<Runnable> revocations = listRevocations();
+    assertThat(revocations).hasSize(2);
+
+    revocations.getFirst().run();
+
+    assertThat(simulation.await(answer).snapshots()).hasSize(2);
+    assertThat(listRevocations()).isEqualTo(revocations);
+    assertThat(cluster.getTotalCpuTimeMs()).isBetween(4_500L, 7_000L);
+    simulation.runFor(100);
+    assertThat(cluster.getTotalPinnedCount()).isZero();
+  }
+
+  private List<Runnable> listRevocations() {
+    return cluster.nodes.values().stream().flatMap(node -> node.revocations.stream()).toList();
+  }
+
+  @Test
   void answersWithOneReplicaAndRefusesWithNone() {
     simulation.getMachine("central-1").kill();
     cluster.getNode("central-2").serving = false;

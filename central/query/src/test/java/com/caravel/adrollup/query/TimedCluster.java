@@ -24,6 +24,7 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -65,6 +66,9 @@ final class TimedCluster {
     boolean prunes;
 
     int pinnedCount;
+
+    /** Those of all revocable snapshots so far. */
+    final List<Runnable> revocations = new ArrayList<>();
 
     Node(NodeEnvironment machine, int threadCount) {
       super("timed", Integer.class, Codec.ofJson(Reads.class));
@@ -150,9 +154,10 @@ final class TimedCluster {
           Proxy.newProxyInstance(
               StoreSnapshot.class.getClassLoader(),
               new Class<?>[] {StoreSnapshot.class},
-              (proxy, method, _) ->
+              (proxy, method, arguments) ->
                   switch (method.getName()) {
                     case "retainFor" -> CompletableFuture.completedFuture(proxy);
+                    case "retainRevocably" -> revocations.add((Runnable) arguments[0]);
                     case "getWatermarksMs" -> watermarks;
                     case "hasArchivedRows" -> false;
                     case "hashCode" -> snapshotNumber;

@@ -26,10 +26,18 @@ public interface StoreSnapshot extends ScanSource, AutoCloseable {
   /**
    * Returns a snapshot that may stay open for any time, and takes over this one. It is this
    * snapshot, or one that is at least as recent and reads only flushed rows. A snapshot that is
-   * open for longer than one short task must come from this method, because others can delay folds.
-   * It fails with an OVERLOADED error if the store has neither the memory nor the disk for that.
+   * open for longer than one short task must come from this method or be revocable, because others
+   * can delay folds. It fails with an OVERLOADED error if the store has neither the memory nor the
+   * disk for that.
    */
   CompletableFuture<StoreSnapshot> retainFor(Reader reader);
+
+  /**
+   * Lets this snapshot stay open until {@code revocation} runs, and so never waits for a flush.
+   * That happens at most once, if folds need the memory of its unflushed rows. They then wait until
+   * the snapshot is closed. {@code revocation} runs on any thread, and must only schedule that.
+   */
+  void retainRevocably(Runnable revocation);
 
   /** Returns this snapshot's rows, divided into those of sealed days and all others. */
   SealedRows getSealedRows();

@@ -59,6 +59,34 @@ class SnapshotMemoryTest {
   }
 
   @Test
+  void onlyTheOldestRevocableReadersThatExceedTheBudgetAreRevoked() {
+    List<StoreSnapshot> snapshots = new ArrayList<>();
+    List<Integer> revokedIndexes = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      CompletableFuture<FoldResult> fold = startFold();
+      for (int closedCount = revokedIndexes.size(); !fold.isDone(); ) {
+        simulation.runFor(100);
+        for (; closedCount < revokedIndexes.size(); closedCount++) {
+          assertThat(fold).isNotDone();
+          snapshots.get(revokedIndexes.get(closedCount)).close();
+        }
+      }
+      int snapshotIndex = index;
+      snapshots.add(store.pinSnapshot());
+      snapshots.getLast().retainRevocably(() -> revokedIndexes.add(snapshotIndex));
+      simulation.await(store.flush());
+    }
+
+    assertThat(revokedIndexes).isSorted().doesNotHaveDuplicates().doesNotContain(0, 28, 29);
+    assertThat(30L - revokedIndexes.size())
+        .isLessThanOrEqualTo(BUDGET_BYTES / MIN_ROW_BYTES / BATCH_ROWS + 1);
+    for (int index : List.of(0, 29)) {
+      assertThat(hasMemtables(snapshots.get(index))).isTrue();
+      assertContents(snapshots.get(index), (index + 1) * BATCH_ROWS);
+    }
+  }
+
+  @Test
   void backgroundReaderPinsNoMemtableAndMissesNothing() {
     simulation.await(startFold());
     CompletableFuture<Coverage> flush = store.flush();

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxCostMicros a replica refuses the query if it costs more there
  * @param multipleCalls keeps the snapshots pinned after the first call
  * @param timeoutMs the maximum lifetime of the session
+ * @param revocable whether a replica may end the session to free the memory of its snapshot. Other
+ *     sessions may have to wait for a flush when they start.
  */
 public record SessionOptions(
     @Nullable Long advertiser,
@@ -31,7 +33,8 @@ public record SessionOptions(
     long maxCostMicros,
     boolean multipleCalls,
     long timeoutMs,
-    Striping striping) {
+    Striping striping,
+    boolean revocable) {
   public static final long NO_COST_LIMIT = Long.MAX_VALUE;
 
   /** Works like {@link CompletenessRequirement#hasPosition}. */
@@ -64,6 +67,23 @@ public record SessionOptions(
         maxCostMicros,
         true,
         timeoutMs,
-        newStriping);
+        newStriping,
+        revocable);
+  }
+
+  /** Returns these options for a session that no replica revokes. */
+  public SessionOptions withoutRevocation() {
+    return new SessionOptions(
+        advertiser,
+        flowKey,
+        minWatermarkMs,
+        minPosition,
+        minAdditions,
+        background,
+        maxCostMicros,
+        multipleCalls,
+        timeoutMs,
+        striping,
+        /* revocable= */ false);
   }
 }

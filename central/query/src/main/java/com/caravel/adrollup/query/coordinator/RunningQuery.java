@@ -99,7 +99,8 @@ final class RunningQuery<T> {
                         : QuerySettings.QUERY_TIMEOUT),
             kind.allowsStriping() && query.toMs() - query.fromMs() >= MIN_STRIPED_RANGE_MS
                 ? Striping.ON_DEMAND
-                : Striping.DISABLED);
+                : Striping.DISABLED,
+            /* revocable= */ kind == QueryKind.REPORT);
     startTimeMs = environment.clock().getMonotonicMs();
   }
 
@@ -217,10 +218,16 @@ final class RunningQuery<T> {
       closeSession();
       options = options.withMultipleCalls(Striping.ENABLED);
       startAttempt(attemptNumber);
+    } else if (SessionErrors.isRevocation(cause) && !result.isDone()) {
+      closeSession();
+      options = options.withoutRevocation();
+      startAttempt(attemptNumber);
     } else if ((SessionErrors.isSessionLost(cause) || mayUseOtherNodes)
         && attemptNumber < MAX_ATTEMPTS
         && !result.isDone()) {
       closeSession();
+      // A session that is revoked between two calls is lost.
+      options = options.withoutRevocation();
       startAttempt(attemptNumber + 1);
     } else if (canWaitForMemory(cause)) {
       closeSession();

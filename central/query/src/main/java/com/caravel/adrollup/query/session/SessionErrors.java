@@ -20,6 +20,7 @@ public final class SessionErrors {
   static final String BATCH_MISSING = "batch_missing";
   private static final String SESSION_LOST = "session_lost";
   private static final String RESTART_REQUESTED = "restart_requested";
+  private static final String SNAPSHOT_REVOKED = "snapshot_revoked";
 
   private SessionErrors() {}
 
@@ -56,6 +57,18 @@ public final class SessionErrors {
 
   public static boolean isRestartRequest(Throwable failure) {
     return hasCode(failure, RESTART_REQUESTED);
+  }
+
+  /** Returns the error after which a query starts again, in a session that is not revocable. */
+  static ServiceException createRevocationError(String nodeName) {
+    return new ServiceException(
+        ErrorCategory.CONFLICT,
+        SNAPSHOT_REVOKED,
+        "node=%s has revoked the query's snapshot".formatted(nodeName));
+  }
+
+  public static boolean isRevocation(Throwable failure) {
+    return hasCode(failure, SNAPSHOT_REVOKED);
   }
 
   static ServiceException createStaleError(String nodeName) {

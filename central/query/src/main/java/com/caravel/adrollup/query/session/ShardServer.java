@@ -303,7 +303,13 @@ final class ShardServer {
           "The node is not a replica of range=" + expectedRange,
           ShardProtocol.RETRY_AFTER_MS);
     }
-    return new SnapshotSource(environment, snapshotSupplier, readListener, admission, request);
+    return new SnapshotSource(
+        environment,
+        snapshotSupplier,
+        readListener,
+        admission,
+        request,
+        () -> closeSession(request.sessionId()));
   }
 
   private ShardSession getSession(long sessionId, long snapshotId) {

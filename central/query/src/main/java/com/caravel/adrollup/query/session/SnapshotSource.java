@@ -30,6 +30,7 @@ final class SnapshotSource implements SessionSource {
   private final NodeEnvironment environment;
   private final Supplier<StoreSnapshot> snapshotSupplier;
   private final ReadListener readListener;
+  private final Runnable sessionCloser;
   private final SessionAdmission admission;
   private final SessionOptions options;
   private final DayStripe stripe;
@@ -49,7 +50,9 @@ final class SnapshotSource implements SessionSource {
       Supplier<StoreSnapshot> snapshotSupplier,
       ReadListener readListener,
       AdmissionController admission,
-      ShardProtocol.CallRequest request) {
+      ShardProtocol.CallRequest request,
+      Runnable sessionCloser) {
+    this.sessionCloser = sessionCloser;
     stripe = request.stripe();
     options = request.options();
     completeAtMs = request.completeAtMs();
@@ -122,6 +125,10 @@ final class SnapshotSource implements SessionSource {
     }
     boolean mayReadArchive =
         snapshot.hasArchivedRows(request.query().fromMs(), request.query().toMs());
+    if (mayReadArchive && options.revocable()) {
+      // A read of the archive cannot be cancelled quickly, and folds would wait for it.
+      throw SessionErrors.createRevocationError(environment.nodeName());
+    }
     return admission.runTask(
         mayReadArchive,
         operation.isPreemptible(),
@@ -165,7 +172,13 @@ final class SnapshotSource implements SessionSource {
       pinnedSnapshot.completeExceptionally(e);
       return;
     }
-    if (checkRequirement(snapshot, deadlineMs)) {
+    if (!checkRequirement(snapshot, deadlineMs)) {
+      return;
+    }
+    if (options.revocable()) {
+      snapshot.retainRevocably(() -> environment.loop().execute(this::revokeSession));
+      prepareRead(snapshot);
+    } else {
       var _ =
           snapshot
               .retainFor(
@@ -182,6 +195,13 @@ final class SnapshotSource implements SessionSource {
                       prepareRead(retained);
                     }
                   });
+    }
+  }
+
+  private void revokeSession() {
+    if (!cancellation.isCancelled()) {
+      abortCalls(SessionErrors.createRevocationError(environment.nodeName()));
+      sessionCloser.run();
     }
   }
 

@@ -215,7 +215,8 @@ class AdmissionControllerTest {
             SessionOptions.NO_COST_LIMIT,
             false,
             60_000,
-            Striping.DISABLED);
+            Striping.DISABLED,
+            /* revocable= */ false);
     ShardTask<Boolean> task =
         new ShardTask<>(
             100_000_000,

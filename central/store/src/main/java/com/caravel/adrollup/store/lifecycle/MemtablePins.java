@@ -6,6 +6,7 @@ import com.caravel.adrollup.store.version.StoreView;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,12 +16,17 @@ import org.jspecify.annotations.Nullable;
  * Counts the memtables that snapshots keep on the heap. Half of the budget is for the store's own
  * two memtables, and half for those of <i>retained</i> snapshots, which may stay open for any time.
  * Folds therefore never wait for a retained snapshot. Any other snapshot is always granted, and
- * delays folds while it exceeds the budget. Thread-safe.
+ * delays folds while it exceeds the budget. A <i>revocable</i> one then becomes retained if it
+ * fits, and is otherwise told to close. Thread-safe.
  */
 final class MemtablePins {
   private final long budgetBytes;
   private final Map<Memtable, Integer> pinCounts = new HashMap<>();
   private final Map<Memtable, Integer> retainedCounts = new HashMap<>();
+
+  /** The revocable pins, oldest first. */
+  private final Map<Pin, Runnable> revocations = new LinkedHashMap<>();
+
   private @Nullable Runnable foldResumption;
 
   MemtablePins(long budgetBytes) {
@@ -44,13 +50,34 @@ final class MemtablePins {
    */
   synchronized boolean allowsFold(StoreView current, Runnable resumption) {
     Set<Memtable> memtables = new HashSet<>(listMemtables(current));
-    memtables.addAll(retainedCounts.keySet());
-    boolean hasOtherPins = memtables.addAll(pinCounts.keySet());
-    if (hasOtherPins && memtables.stream().mapToLong(Memtable::getHeapBytes).sum() >= budgetBytes) {
-      foldResumption = resumption;
-      return false;
+    memtables.addAll(pinCounts.keySet());
+    if (memtables.stream().mapToLong(Memtable::getHeapBytes).sum() < budgetBytes) {
+      return true;
     }
-    return true;
+    List.copyOf(revocations.keySet()).forEach(pin -> pin.tryRetain(current));
+    memtables.removeAll(retainedCounts.keySet());
+    listMemtables(current).forEach(memtables::remove);
+    if (memtables.isEmpty()) {
+      return true;
+    }
+    foldResumption = resumption;
+    revocations.keySet().stream()
+        .flatMap(pin -> pin.memtables.stream())
+        .filter(memtables::contains)
+        .findFirst()
+        .ifPresent(this::revokePins);
+    return false;
+  }
+
+  /** The pins stay in revocations until their release, so that no later memtable's are revoked. */
+  private void revokePins(Memtable memtable) {
+    revocations.forEach(
+        (pin, revocation) -> {
+          if (pin.memtables.contains(memtable) && !pin.revoked) {
+            pin.revoked = true;
+            revocation.run();
+          }
+        });
   }
 
   private static List<Memtable> listMemtables(StoreView view) {
@@ -79,6 +106,7 @@ final class MemtablePins {
   final class Pin {
     private final List<Memtable> memtables;
     private boolean retained;
+    private boolean revoked;
 
     private Pin(List<Memtable> memtables) {
       this.memtables = memtables;
@@ -105,8 +133,9 @@ final class MemtablePins {
                             ? getMaxMemtableBytes(budgetBytes)
                             : memtable.getHeapBytes())
                 .sum();
-        if (!retained && (!addsMemtable || byteCount <= budgetBytes / 2)) {
+        if (!retained && !revoked && (!addsMemtable || byteCount <= budgetBytes / 2)) {
           retained = true;
+          revocations.remove(this);
           addCounts(retainedCounts, memtables, 1);
           resumeFolds();
         }
@@ -114,9 +143,17 @@ final class MemtablePins {
       }
     }
 
+    /** Implements {@link com.caravel.adrollup.store.StoreSnapshot#retainRevocably}. */
+    void setRevocation(Runnable revocation) {
+      synchronized (MemtablePins.this) {
+        revocations.put(this, revocation);
+      }
+    }
+
     /** Call it once. */
     void release() {
       synchronized (MemtablePins.this) {
+        revocations.remove(this);
         addCounts(pinCounts, memtables, -1);
         if (retained) {
           addCounts(retainedCounts, memtables, -1);

@@ -109,6 +109,11 @@ record SnapshotFactory(
     }
 
     @Override
+    public void setRevocation(Runnable revocation) {
+      pin.setRevocation(revocation);
+    }
+
+    @Override
     public CompletableFuture<PinnedSnapshot> pinReplacement() {
       // The lambda must not capture this record, which references the memtables.
       SnapshotFactory owner = factory;

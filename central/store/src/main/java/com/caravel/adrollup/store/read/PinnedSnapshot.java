@@ -66,6 +66,9 @@ public final class PinnedSnapshot implements StoreSnapshot {
     /** Returns whether the budget lets the snapshot keep its memtables for any time. */
     boolean tryRetain();
 
+    /** Implements {@link StoreSnapshot#retainRevocably}. */
+    void setRevocation(Runnable revocation);
+
     /** Pins a retained snapshot that is at least as recent, after a flush. */
     CompletableFuture<PinnedSnapshot> pinReplacement();
 
@@ -83,6 +86,9 @@ public final class PinnedSnapshot implements StoreSnapshot {
         public boolean tryRetain() {
           return true;
         }
+
+        @Override
+        public void setRevocation(Runnable revocation) {}
 
         @Override
         public CompletableFuture<PinnedSnapshot> pinReplacement() {
@@ -132,6 +138,11 @@ public final class PinnedSnapshot implements StoreSnapshot {
     return memory
         .pinReplacement()
         .thenApply(replacement -> replacement.limitWatermarks(watermarkLimiter));
+  }
+
+  @Override
+  public void retainRevocably(Runnable revocation) {
+    memory.setRevocation(revocation);
   }
 
   @Override

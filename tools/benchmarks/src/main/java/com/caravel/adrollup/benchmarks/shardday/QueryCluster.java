@@ -71,7 +71,7 @@ final class QueryCluster implements AutoCloseable {
             new Class<?>[] {StoreSnapshot.class},
             (proxy, method, arguments) ->
                 switch (method.getName()) {
-                  case "getWatermarksMs", "close" -> Map.of();
+                  case "getWatermarksMs", "close", "retainRevocably" -> Map.of();
                   case "retainFor" -> CompletableFuture.completedFuture(proxy);
                   case "equals" -> proxy == arguments[0];
                   default -> method.invoke(source, arguments);
