@@ -7,6 +7,7 @@ import com.caravel.adrollup.engine.aggregate.Tuning;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.engine.schedule.MorselScheduler;
@@ -165,6 +166,40 @@ class SharedScanTest {
       assertThat(rounds).extracting(PartialResult::getRowCount).containsExactly(2, 4, 8, 24);
       assertThat(countEvents(List.of(rounds.getLast()))).isEqualTo(2_000);
       assertThat(rounds.subList(2, 4)).allMatch(groups -> groups.getStats().byteCount() == 0);
+    }
+  }
+
+  @Test
+  void lookupReadsTheGroupsThatATopNHasFound() throws IOException {
+    // The keys allow 10,000 groups, but the events have 100.
+    List<Event> events =
+        IntStream.range(0, 4_000)
+            .mapToObj(
+                index ->
+                    generator.createEvent().toBuilder()
+                        .setPublisher("p" + index)
+                        .setCampaign(index % 100)
+                        .setRegion("r" + index % 100)
+                        .build())
+            .toList();
+    ReportQuery report =
+        query.toBuilder()
+            .groupBy(
+                List.of(new DimensionKey(Dimension.CAMPAIGN), new DimensionKey(Dimension.REGION)))
+            .orderBy(List.of(new SortKey(Metric.EVENTS, false)))
+            .build();
+    try (TestTables tables = new TestTables()) {
+      List<TableRead> reads =
+          List.of(
+              new TableRead(
+                  tables.buildTable(SPEC, events, BuildLimits.DEFAULT.withBytesPerEvent(0))));
+
+      PartialResult leading = fetchGroups(report, GroupSelection.ofLeadingGroups(5), reads);
+      PartialResult found = fetchGroups(report, new Subquery(report).selectLookup(leading), reads);
+
+      assertThat(leading.getRowCount()).isEqualTo(5);
+      assertThat(countEvents(List.of(found))).isEqualTo(countEvents(List.of(leading)));
+      assertThat(found.getStats().byteCount()).isZero();
     }
   }
 

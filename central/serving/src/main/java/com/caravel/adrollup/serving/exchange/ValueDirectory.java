@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Maps the values of a key to the partitions that have them, in about three bytes for each. Any
+ * Maps the values of a key to the partitions that have them, in about four bytes for each. Any
  * other value maps to one of those partitions too, always the same. Immutable.
  *
  * <p>Each level is an array of cells, indexed by a hash of the value. A cell that values of several
@@ -17,16 +17,18 @@ import java.util.Optional;
  * partitions never leaves the marked cells, so a directory proves that there is none.
  */
 public record ValueDirectory(List<Level> levels) {
-  /** Each level leaves under 64% of its values, so this many suffice for a billion. */
-  private static final int MAX_LEVEL_COUNT = 48;
+  /** Each level leaves under 40% of its values, so this many suffice for a billion. */
+  private static final int MAX_LEVEL_COUNT = 28;
+
+  private static final int CELLS_PER_VALUE = 2;
 
   private static final int EXTRA_CELL_COUNT = 256;
 
   /** {@code marks} has a bit for each of {@code cells}, which are unsigned partition indexes. */
   @SuppressWarnings("ArrayRecordComponent")
   public record Level(byte[] cells, byte[] marks) {
-    boolean isMarked(int cell) {
-      return ((marks[cell >>> 3] >>> (cell & 7)) & 1) != 0;
+    int readMark(int cell) {
+      return (marks[cell >>> 3] >>> (cell & 7)) & 1;
     }
   }
 
@@ -52,30 +54,13 @@ public record ValueDirectory(List<Level> levels) {
   public static Optional<ValueDirectory> createDirectory(
       List<Integer> partitionIndexes, List<long[]> hashesByPartition) {
     List<long[]> remaining = new ArrayList<>(hashesByPartition);
+    byte[] partitions = new byte[partitionIndexes.size()];
+    for (int index = 0; index < partitions.length; index++) {
+      partitions[index] = partitionIndexes.get(index).byteValue();
+    }
     List<Level> levels = new ArrayList<>();
     while (levels.size() < MAX_LEVEL_COUNT) {
-      int number = levels.size();
-      int size = remaining.stream().mapToInt(hashes -> hashes.length).sum() + EXTRA_CELL_COUNT;
-      Level level = new Level(new byte[size], new byte[Math.ceilDiv(size, Byte.SIZE)]);
-      for (int cell = 0; cell < size; cell++) {
-        level.cells[cell] = partitionIndexes.get(cell % partitionIndexes.size()).byteValue();
-      }
-      for (int index = 0; index < remaining.size(); index++) {
-        byte partition = partitionIndexes.get(index).byteValue();
-        for (long hash : remaining.get(index)) {
-          level.cells[findCell(hash, number, size)] = partition;
-        }
-      }
-      for (int index = 0; index < remaining.size(); index++) {
-        byte partition = partitionIndexes.get(index).byteValue();
-        for (long hash : remaining.get(index)) {
-          int cell = findCell(hash, number, size);
-          level.marks[cell >>> 3] |=
-              (byte) ((level.cells[cell] == partition ? 0 : 1) << (cell & 7));
-        }
-      }
-      levels.add(level);
-      remaining.replaceAll(hashes -> selectMarked(hashes, level, number));
+      levels.add(addLevel(partitions, remaining, levels.size()));
       if (remaining.stream().allMatch(hashes -> hashes.length == 0)) {
         return Optional.of(new ValueDirectory(levels));
       }
@@ -88,18 +73,59 @@ public record ValueDirectory(List<Level> levels) {
     for (int number = 0; ; number++) {
       Level level = levels.get(number);
       int cell = findCell(hash, number, level.cells.length);
-      if (!level.isMarked(cell)) {
+      if (level.readMark(cell) == 0) {
         return Byte.toUnsignedInt(level.cells[cell]);
       }
     }
   }
 
-  private static long[] selectMarked(long[] hashes, Level level, int number) {
+  /** Returns a level of {@code remaining}, in which it leaves the values of marked cells. */
+  private static Level addLevel(byte[] partitions, List<long[]> remaining, int number) {
+    int size =
+        CELLS_PER_VALUE * remaining.stream().mapToInt(hashes -> hashes.length).sum()
+            + EXTRA_CELL_COUNT;
+    Level level =
+        new Level(Arrays.copyOf(partitions, size), new byte[Math.ceilDiv(size, Byte.SIZE)]);
+    for (int length = partitions.length; length < size; length *= 2) {
+      System.arraycopy(level.cells, 0, level.cells, length, Math.min(length, size - length));
+    }
+    int[][] cells = new int[partitions.length][];
+    for (int index = 0; index < partitions.length; index++) {
+      cells[index] = claimCells(remaining.get(index), partitions[index], level, number);
+    }
+    for (int index = 0; index < partitions.length; index++) {
+      markSharedCells(cells[index], partitions[index], level);
+    }
+    for (int index = 0; index < partitions.length; index++) {
+      remaining.set(index, selectMarked(remaining.get(index), cells[index], level));
+    }
+    return level;
+  }
+
+  /** Writes {@code partition} to the cell of each of {@code hashes}, and returns those cells. */
+  private static int[] claimCells(long[] hashes, byte partition, Level level, int number) {
+    int[] cells = new int[hashes.length];
+    for (int index = 0; index < hashes.length; index++) {
+      cells[index] = findCell(hashes[index], number, level.cells.length);
+      level.cells[cells[index]] = partition;
+    }
+    return cells;
+  }
+
+  /** Whether a cell is shared is unpredictable, so this loop and the next have no branch. */
+  private static void markSharedCells(int[] cells, byte partition, Level level) {
+    for (int cell : cells) {
+      int isShared = -((level.cells[cell] ^ partition) & 0xFF) >>> (Integer.SIZE - 1);
+      level.marks[cell >>> 3] |= (byte) (isShared << (cell & 7));
+    }
+  }
+
+  private static long[] selectMarked(long[] hashes, int[] cells, Level level) {
     long[] marked = new long[hashes.length];
     int count = 0;
-    for (long hash : hashes) {
-      marked[count] = hash;
-      count += level.isMarked(findCell(hash, number, level.cells.length)) ? 1 : 0;
+    for (int index = 0; index < hashes.length; index++) {
+      marked[count] = hashes[index];
+      count += level.readMark(cells[index]);
     }
     return Arrays.copyOf(marked, count);
   }

@@ -109,7 +109,8 @@ record AllNodeExchange(ReportRoute route, ReportQuery query) {
                 selection,
                 null,
                 pass.estimatePriorCostMs(),
-                TableScanner.NO_SEARCH),
+                TableScanner.NO_SEARCH,
+                0),
             new ScanTiming(route.context().environment().clock()));
     List<CompletableFuture<SourceOutput>> outputs = new ArrayList<>();
     outputs.add(

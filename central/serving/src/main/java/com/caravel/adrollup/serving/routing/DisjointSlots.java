@@ -101,7 +101,7 @@ record DisjointSlots(ReportRoute route, LayerScanner scanner, ReportQuery query,
     GroupSelection shares =
         selection.withShapeOf(
             report.toBuilder().limit(computeShare(report.limit(), selection)).build());
-    return fetchSlots(index -> scanner.fetchGroups(index, shares))
+    return fetchSlots(index -> scanner.fetchShare(index, shares, isSimple ? 0 : report.limit()))
         .thenCompose(
             parts ->
                 joinReports(report, parts)

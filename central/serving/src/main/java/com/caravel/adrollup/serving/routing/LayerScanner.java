@@ -88,10 +88,15 @@ final class LayerScanner {
   }
 
   /** Returns {@code selection} of the groups of the slot at {@code index}. */
-  @SuppressWarnings("ReferenceEquality") // Comparing by value would cost as much as encoding.
   CompletableFuture<PartialResult> fetchGroups(int index, GroupSelection selection) {
+    return fetchShare(index, selection, 0);
+  }
+
+  /** Works like {@link #fetchGroups}, but a large slot may return up to {@code maxLimit} rows. */
+  @SuppressWarnings("ReferenceEquality") // Comparing by value would cost as much as encoding.
+  CompletableFuture<PartialResult> fetchShare(int index, GroupSelection selection, int maxLimit) {
     if (latestRound == null || latestRound.request().parameters().selection() != selection) {
-      latestRound = createRound(selection, startTiming());
+      latestRound = createRound(selection, maxLimit, startTiming());
       allowedPartitions = findAllowedPartitions(selection.scope());
     }
     return allowedPartitions.test(layer.getPartitionIndex(index))
@@ -104,7 +109,7 @@ final class LayerScanner {
   /** Works like {@link #fetchGroups(int, GroupSelection)} in a round of different selections. */
   CompletableFuture<PartialResult> fetchGroups(
       int index, GroupSelection selection, ScanTiming timing) {
-    return scanSlot(createRound(selection, timing), index, 0, List.of())
+    return scanSlot(createRound(selection, 0, timing), index, 0, List.of())
         .thenApply(SourceOutput::groups);
   }
 
@@ -124,6 +129,15 @@ final class LayerScanner {
       @Nullable Partitioner partitioner,
       ExchangePasses.Pass pass,
       ScanTiming timing) {
+    return createRound(action, partitioner, pass, 0, timing);
+  }
+
+  private ScanRound createRound(
+      Action action,
+      @Nullable Partitioner partitioner,
+      ExchangePasses.Pass pass,
+      int maxLimit,
+      ScanTiming timing) {
     if (searchId == TableScanner.NO_SEARCH) {
       searchId = route.context().environment().random().nextLong();
     }
@@ -136,7 +150,8 @@ final class LayerScanner {
             pass.range(),
             partitioner,
             pass.estimatePriorCostMs(),
-            searchId),
+            searchId,
+            maxLimit),
         timing);
   }
 
@@ -144,8 +159,9 @@ final class LayerScanner {
     return new ScanTiming(route.context().environment().clock());
   }
 
-  private ScanRound createRound(GroupSelection selection, ScanTiming timing) {
-    return createRound(Action.SELECT, null, new ExchangePasses.Pass(selection, 0), timing);
+  private ScanRound createRound(GroupSelection selection, int maxLimit, ScanTiming timing) {
+    return createRound(
+        Action.SELECT, null, new ExchangePasses.Pass(selection, 0), maxLimit, timing);
   }
 
   private void addDelta(PartialResult delta, Partitioner partitioner) {

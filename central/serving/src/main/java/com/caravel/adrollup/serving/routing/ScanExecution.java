@@ -21,6 +21,7 @@ import com.caravel.adrollup.serving.lifecycle.ScanTables;
 import com.caravel.adrollup.serving.lifecycle.StoredTable;
 import com.caravel.adrollup.serving.routing.TableProtocol.Action;
 import com.caravel.adrollup.serving.routing.TableProtocol.ScanParameters;
+import com.caravel.adrollup.serving.scan.TableEngine;
 import com.caravel.adrollup.serving.scan.TableRead;
 import com.caravel.adrollup.serving.scan.TableScanner;
 import com.caravel.adrollup.transport.Futures;
@@ -51,12 +52,14 @@ record ScanExecution(
     long searchId,
     Cancellation cancellation,
     JobControl control) {
+  private static final int ROUND_DIVISOR = 128;
+
   /** Runs the action of {@code parameters} on the tables and deltas. */
   CompletableFuture<SourceOutput> scanTables(
       ScanParameters parameters, ChunkStore chunks, long outputId) {
     GroupSelection selection = parameters.selection();
     return switch (parameters.action()) {
-      case SELECT -> selectGroups(selection).thenApply(SourceOutput::new);
+      case SELECT -> selectGroups(selection, parameters.maxLimit()).thenApply(SourceOutput::new);
       case STORE ->
           selectGroups(selection)
               .thenCompose(
@@ -115,8 +118,14 @@ record ScanExecution(
   }
 
   private CompletableFuture<PartialResult> selectGroups(GroupSelection selection) {
+    return selectGroups(selection, 0);
+  }
+
+  private CompletableFuture<PartialResult> selectGroups(GroupSelection selection, int maxLimit) {
     return engine.runJob(
-        cancellation, control, job -> job.composeTask(() -> computeGroups(selection, job)));
+        cancellation,
+        control,
+        job -> job.composeTask(() -> computeGroups(selection, maxLimit, job)));
   }
 
   private <T> CompletableFuture<T> runTask(Supplier<T> task) {
@@ -124,13 +133,15 @@ record ScanExecution(
   }
 
   /** Runs on a worker. */
-  private CompletableFuture<PartialResult> computeGroups(GroupSelection selection, Job job) {
+  private CompletableFuture<PartialResult> computeGroups(
+      GroupSelection selection, int maxLimit, Job job) {
     List<StoredTable> acquired = new ArrayList<>();
     return Futures.invokeSafely(
             () -> {
               List<TableRead> reads = acquireReads(acquired);
               return scanner
-                  .computeGroups(query, selection, reads, deltas, searchId, job)
+                  .computeGroups(
+                      query, raiseLimit(selection, maxLimit, reads), reads, deltas, searchId, job)
                   .thenApply(
                       groups ->
                           groups.withStats(
@@ -141,6 +152,25 @@ record ScanExecution(
                                   groups.getStats().byteCount())));
             })
         .whenComplete((_, _) -> acquired.forEach(StoredTable::release));
+  }
+
+  /** The largest slots have most of the leading groups, and repeating their scans costs most. */
+  private GroupSelection raiseLimit(GroupSelection selection, int maxLimit, List<TableRead> reads) {
+    if (maxLimit == 0 || !selection.scope().nonZeroSums().isEmpty()) {
+      return selection;
+    }
+    ReportQuery share = selection.adaptQuery(query);
+    long rowCount =
+        reads.stream().mapToLong(read -> TableEngine.estimateRowCount(share, read)).sum();
+    int limit = (int) Math.min(maxLimit, rowCount / getScannedRowsPerResultRow());
+    return limit > share.limit()
+        ? selection.withShapeOf(share.toBuilder().limit(limit).build())
+        : selection;
+  }
+
+  /** Returns 8,192 for the largest rounds. */
+  private int getScannedRowsPerResultRow() {
+    return Math.max(1, engine.getGatherer().maxRoundRowCount() / ROUND_DIVISOR);
   }
 
   /** Runs on a worker. Beyond {@code maxCount} hashes, it omits them all. */

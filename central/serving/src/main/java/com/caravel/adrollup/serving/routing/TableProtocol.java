@@ -112,6 +112,7 @@ final class TableProtocol {
    * @param priorCostMs the thread time that the report has taken on such a node before. A long
    *     exchange would otherwise look like many cheap reports.
    * @param searchId lets a holder keep groups for the report's later scans without chunks
+   * @param maxLimit if above the selection's limit, a holder of many rows may raise that up to it
    */
   record ScanParameters(
       List<TableSpan> spans,
@@ -120,7 +121,8 @@ final class TableProtocol {
       GroupSelection selection,
       @Nullable Partitioner partitioner,
       long priorCostMs,
-      long searchId) {}
+      long searchId,
+      int maxLimit) {}
 
   /**
    * What one scan reads beside its deltas.

@@ -102,7 +102,14 @@ final class TableWarmup {
         TablePlan.addEventCount(new Subquery(query)).selectReport(WarmupQueries.MAX_ROW_COUNT);
     ScanParameters parameters =
         new ScanParameters(
-            List.of(), DigestMap.EMPTY, Action.FINISH, selection, null, 0, TableScanner.NO_SEARCH);
+            List.of(),
+            DigestMap.EMPTY,
+            Action.FINISH,
+            selection,
+            null,
+            0,
+            TableScanner.NO_SEARCH,
+            0);
     ShardRequest<ScanParameters> request =
         TableProtocol.REQUEST_CODEC
             .decoder()

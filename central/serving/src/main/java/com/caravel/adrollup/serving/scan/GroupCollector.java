@@ -11,6 +11,9 @@ import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.MetricCondition;
 import com.caravel.adrollup.model.query.ReportQuery;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,6 +39,9 @@ final class GroupCollector {
   /** Whether the groups are too many to keep. */
   private boolean onlyCounts;
 
+  /** While a top-N has at most this many groups, it keeps them all. It is 0 once it has more. */
+  private int maxCompleteCount;
+
   private volatile Cutoff cutoff = Cutoff.NONE;
 
   /** The strictest cutoff that complete groups have not yet justified. */
@@ -53,6 +59,29 @@ final class GroupCollector {
     conditionReaders = createReaders(having.stream().map(MetricCondition::metric));
     nonZeroReaders = createReaders(plan.selection.scope().nonZeroSums().stream());
     batchSize = Math.clamp(plan.query.limit(), MIN_BATCH_SIZE, MAX_BATCH_SIZE);
+  }
+
+  /** Lets {@link #buildAllGroups} succeed with up to {@code groupCount}. Call it before a pass. */
+  synchronized void keepAllGroups(int groupCount) {
+    maxCompleteCount = groupCount;
+  }
+
+  /** Returns all groups with their numbers of events, if they were kept. No worker may run. */
+  synchronized Optional<PartialResult> buildAllGroups() {
+    if (maxCompleteCount == 0) {
+      return Optional.empty();
+    }
+    Set<Metric> sums = new TreeSet<>(plan.query.getRequiredSums());
+    sums.add(Metric.EVENTS);
+    PartialResult groups = kept.materializeValues(sums, keptMemory::reserve);
+    if (plan.delta.countUnmatchedRows() == 0) {
+      return Optional.of(groups);
+    }
+    PartialResult unmatched = ResultMerger.mergeResults(plan.delta.unmatchedRows);
+    SumColumn eventCounts = unmatched.getSums(Metric.EVENTS);
+    return Optional.of(
+        ResultMerger.mergeResults(
+            List.of(groups, unmatched.filterRows(row -> eventCounts.getLong(row) != 0))));
   }
 
   /** Returns a cutoff beyond which rows need not be read. */
@@ -120,7 +149,7 @@ final class GroupCollector {
       return PartialResult.createEmpty(query)
           .withOmittedGroupCount(acceptedCount + unmatched.getRowCount());
     }
-    PartialResult groups = kept.materializeValues(keptMemory::reserve);
+    PartialResult groups = kept.materializeValues(query.getRequiredSums(), keptMemory::reserve);
     if (unmatched.getRowCount() > 0) {
       groups = ResultMerger.mergeResults(List.of(groups, unmatched));
     } else if (plan.isTopN()) {
@@ -167,9 +196,15 @@ final class GroupCollector {
     }
     boolean wasShort = acceptedCount <= plan.query.limit();
     acceptedCount += accepted.size();
+    if (acceptedCount <= maxCompleteCount && reserveGroups(kept.size() + accepted.size(), true)) {
+      kept.addRows(accepted);
+      return;
+    }
+    maxCompleteCount = 0;
     if (onlyCounts
         || (!plan.isTopN() && acceptedCount > plan.selection.maxRowCount())
-        || !reserveGroups(kept.size() + accepted.size())) {
+        || !reserveGroups(
+            kept.size() + accepted.size(), plan.input.isOptional() && !plan.isTopN())) {
       checkOverflowIsAllowed();
       onlyCounts = true;
       kept = new GroupRows(plan);
@@ -185,15 +220,16 @@ final class GroupCollector {
   }
 
   /** Returns false if the groups are optional, and there is no memory for them. */
-  private boolean reserveGroups(int groupCount) {
+  private boolean reserveGroups(int groupCount, boolean isOptional) {
     // Growing, sorting and materializing the groups copies them.
     long bytesPerGroup = 3L * Long.BYTES * (plan.layout.stride + plan.keys.columns.length);
     long byteCount = Math.max(0, groupCount - reservedCount) * bytesPerGroup;
-    reservedCount = Math.max(reservedCount, groupCount);
-    if (plan.input.isOptional() && !plan.isTopN()) {
-      return keptMemory.tryReserveResult(byteCount);
+    if (!isOptional) {
+      keptMemory.reserve(byteCount);
+    } else if (!keptMemory.tryReserveResult(byteCount)) {
+      return false;
     }
-    keptMemory.reserve(byteCount);
+    reservedCount = Math.max(reservedCount, groupCount);
     return true;
   }
 

@@ -3,10 +3,12 @@ package com.caravel.adrollup.serving.scan;
 import com.caravel.adrollup.engine.result.KeyColumn;
 import com.caravel.adrollup.engine.result.LongColumn;
 import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.serving.dictionary.ColumnValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 
@@ -59,14 +61,17 @@ final class GroupRows {
 
   /** Returns these groups with ranks in place of key values, which sort alike. */
   PartialResult materializeRanks() {
-    return materializeGroups((_, ranks) -> new LongColumn(widenValues(ranks)));
+    return materializeGroups(
+        plan.query.getRequiredSums(), (_, ranks) -> new LongColumn(widenValues(ranks)));
   }
 
-  PartialResult materializeValues(LongConsumer memoryReserver) {
-    return materializeGroups((values, ranks) -> values.materializeRanks(ranks, memoryReserver));
+  PartialResult materializeValues(Set<Metric> metrics, LongConsumer memoryReserver) {
+    return materializeGroups(
+        metrics, (values, ranks) -> values.materializeRanks(ranks, memoryReserver));
   }
 
-  private PartialResult materializeGroups(BiFunction<ColumnValues, int[], KeyColumn> converter) {
+  private PartialResult materializeGroups(
+      Set<Metric> metrics, BiFunction<ColumnValues, int[], KeyColumn> converter) {
     GroupKeys keys = plan.keys;
     List<KeyColumn> columns = new ArrayList<>();
     for (int keyIndex = 0; keyIndex < keys.columns.length; keyIndex++) {
@@ -77,8 +82,7 @@ final class GroupRows {
       }
       columns.add(converter.apply(keys.columns[keyIndex].values(), ranks));
     }
-    return new PartialResult(
-        size, columns, plan.layout.materializeSums(plan.query.getRequiredSums(), sums, size));
+    return new PartialResult(size, columns, plan.layout.materializeSums(metrics, sums, size));
   }
 
   private static long[] widenValues(int[] values) {

@@ -2,6 +2,7 @@ package com.caravel.adrollup.serving.scan;
 
 import com.caravel.adrollup.engine.aggregate.Resources;
 import com.caravel.adrollup.engine.aggregate.Tuning;
+import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.schedule.CostModel;
 import com.caravel.adrollup.engine.schedule.Job;
@@ -11,6 +12,7 @@ import com.caravel.adrollup.model.ObjectPool;
 import com.caravel.adrollup.serving.dictionary.UnionCache;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -26,6 +28,7 @@ final class ScanContext {
   private final MemoryPool passMemory;
   private ScanStats stats = ScanStats.NONE;
   private long passBytes;
+  private volatile Optional<PartialResult> allGroups = Optional.empty();
   private final List<MemoryQuota.Account> accounts = new ArrayList<>();
 
   ScanContext(
@@ -76,6 +79,15 @@ final class ScanContext {
 
   synchronized ScanStats getStats() {
     return stats;
+  }
+
+  /** Returns the {@link GroupCollector#buildAllGroups} of the call's last pass. */
+  Optional<PartialResult> getAllGroups() {
+    return allGroups;
+  }
+
+  void setAllGroups(PartialResult groups) {
+    allGroups = Optional.of(groups);
   }
 
   /** Asks admission control for a scan of {@code rowCount} rows. */

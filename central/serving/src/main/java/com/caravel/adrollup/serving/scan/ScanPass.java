@@ -25,7 +25,7 @@ final class ScanPass {
   private static final int MAX_DENSE_GROUP_COUNT = 1 << 17;
 
   /** A table may have this many times {@link Tuning#localGroupCount}, if there is memory. */
-  private static final int MAX_GROUP_COUNT_FACTOR = 32;
+  private static final int MAX_GROUP_COUNT_FACTOR = 128;
 
   private static final int MAX_SPLIT_COUNT = 64;
 
@@ -83,6 +83,11 @@ final class ScanPass {
         .thenCompose(_ -> lister.listLeaves(plan.sources))
         .thenCompose(leaves -> runLeaves(leaves, false))
         .thenApply(_ -> collector);
+  }
+
+  /** See {@link GroupCollector#keepAllGroups}. */
+  void keepAllGroups(int groupCount) {
+    collector.keepAllGroups(groupCount);
   }
 
   /** Works like {@link #runPass}, but gives up if the leaves have over {@code maxRowCount} rows. */
@@ -274,14 +279,19 @@ final class ScanPass {
     for (GroupTable other : progress.tables) {
       if (!progress.overflowed && !progress.isSample) {
         total.addTable(other);
-        checkSize(progress, total);
+      }
+      if (total.countKeys() > total.reservedGroupCount) {
+        // The total takes the other table's memory, so no complete scan is discarded.
+        total.reservedGroupCount += other.reservedGroupCount;
+      } else {
+        idleTables.add(other);
       }
     }
     if (!progress.overflowed && !progress.isSample) {
       total.addRows(plan.delta.classes, plan.delta.sums, progress.unit.deltaRows);
       collector.offerGroups(total);
     }
-    idleTables.addAll(progress.tables);
+
     idleTables.add(total);
     progress.tables.clear();
   }

@@ -30,6 +30,9 @@ record SearchScanner(
   /** A search that has come back once is likely to come back again. */
   private static final int REPEATED_ROWS_PER_GROUP = 4;
 
+  /** The same for the groups that a scan finds, which are often far fewer than its plan allows. */
+  private static final int COUNTED_ROWS_PER_GROUP = 24;
+
   /** Runs on a pool thread. */
   CompletableFuture<PartialResult> computeGroups(ScanInput input) {
     GroupSelection selection = input.selection();
@@ -50,12 +53,16 @@ record SearchScanner(
           input, selection.selectRange(selection.hashStart(), end, cache.maxGroupCount));
     }
     return engine
-        .tryScan(input, job, this::computeMaxRowCount)
+        .tryScan(
+            input,
+            job,
+            plan -> new TableEngine.FullScan(computeMaxRowCount(plan), computeMaxKeptCount(plan)))
         .thenCompose(
             attempt -> {
               if (selection.scope().nonZeroSums().isEmpty()) {
                 search.addScannedRows(attempt.stats().getTotalRowCount());
               }
+              attempt.allGroups().ifPresent(groups -> keepGroups(input, groups));
               return attempt
                   .groups()
                   .map(CompletableFuture::completedFuture)
@@ -88,6 +95,32 @@ record SearchScanner(
         Math.max(minRowCount, isRestricted ? plan.profile.rowCount() / 2 : 0));
   }
 
+  /**
+   * Leading groups are mostly followed by a lookup. If the tables are not ordered by a key of the
+   * report, that reads about all leaves again.
+   */
+  private int computeMaxKeptCount(ScanPlan plan) {
+    GroupSelection selection = plan.selection;
+    if (selection.kind() != GroupSelection.Kind.LEADING
+        || !selection.scope().equals(RowScope.ALL)
+        || selection.restrictsHashes()
+        || !plan.query.having().isEmpty()
+        || plan.profile.rowCount() < engine.getTuning().minPruningRowCount()
+        || plan.sources.stream().allMatch(source -> source.isOrderedByAny(plan.keys.axes))) {
+      return 0;
+    }
+    return (int) Math.min(cache.maxGroupCount, plan.profile.rowCount() / COUNTED_ROWS_PER_GROUP);
+  }
+
+  private void keepGroups(ScanInput input, PartialResult groups) {
+    GroupSelection all = selectAllGroups(input.query().getRequiredSums());
+    GroupCache.Window window =
+        new GroupCache.Window(all.adaptQuery(report), all, new CompletableFuture<>());
+    if (search.claimWindow(input, window).equals(window)) {
+      search.fillWindow(window, groups);
+    }
+  }
+
   /** Returns whether an exchange follows if {@code input} has more groups than it allows. */
   private boolean countsAllGroups(ScanInput input) {
     GroupSelection selection = input.selection();
@@ -101,6 +134,11 @@ record SearchScanner(
   private GroupSelection selectAllGroups(ScanInput input) {
     Set<Metric> sums = new TreeSet<>(report.getRequiredSums());
     sums.addAll(input.query().getRequiredSums());
+    return selectAllGroups(sums);
+  }
+
+  private GroupSelection selectAllGroups(Set<Metric> requiredSums) {
+    Set<Metric> sums = new TreeSet<>(requiredSums);
     sums.add(Metric.EVENTS);
     return new Subquery(report)
         .changeQuery(builder -> builder.metrics(List.copyOf(sums)))

@@ -122,6 +122,14 @@ final class Source {
     }
   }
 
+  /**
+   * Returns whether the axis that cuts the rollup into bands is one of the report's {@code axes}.
+   */
+  boolean isOrderedByAny(int[] axes) {
+    int firstAxis = (int) rollup.depths().stream().takeWhile(depth -> depth == 0).count();
+    return Arrays.stream(axes).anyMatch(axis -> storedAxes[axis] == firstAxis);
+  }
+
   EventType getType(int typeIndex) {
     return table.getMetadata().types().get(typeIndex);
   }

@@ -18,7 +18,7 @@ import com.caravel.adrollup.transport.MemoryBudget;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 
 /** Plans and runs reports on {@link TableFile}s. One instance serves a node. */
 public final class TableEngine implements TableScanner {
@@ -36,8 +36,23 @@ public final class TableEngine implements TableScanner {
   private final GroupCache groupCache;
   private final ObjectPool<LeafScanner> scanners = new ObjectPool<>(LeafScanner::new);
 
-  /** The groups of a scan, unless it gave up, and what it has read. */
-  record Attempt(Optional<PartialResult> groups, ScanStats stats) {}
+  /**
+   * The groups of a scan, unless it gave up, and what it has read.
+   *
+   * @param allGroups also those beyond the limit, if the scan has kept them
+   */
+  record Attempt(
+      Optional<PartialResult> groups, Optional<PartialResult> allGroups, ScanStats stats) {}
+
+  /**
+   * What a scan does if no shortcut applies.
+   *
+   * @param maxRowCount it gives up if its leaves have more rows
+   * @param maxKeptCount a top-N without conditions keeps all groups, up to this many
+   */
+  record FullScan(long maxRowCount, int maxKeptCount) {
+    static final FullScan UNLIMITED = new FullScan(Long.MAX_VALUE, 0);
+  }
 
   /** Creates an engine whose caches take the node's budget for them. */
   public TableEngine(Resources resources, int parallelism) {
@@ -121,16 +136,13 @@ public final class TableEngine implements TableScanner {
 
   /** Runs on a pool thread. */
   CompletableFuture<PartialResult> runScan(ScanInput input, Job job) {
-    return tryScan(input, job, _ -> Long.MAX_VALUE)
+    return tryScan(input, job, _ -> FullScan.UNLIMITED)
         .thenApply(attempt -> attempt.groups().orElseThrow());
   }
 
-  /**
-   * Works like {@link #runScan}, but gives up where no shortcut applies, and the leaves have more
-   * rows than {@code maxRowCounts} gives for the plan.
-   */
+  /** Works like {@link #runScan}, within the limits that {@code fullScans} gives for the plan. */
   CompletableFuture<Attempt> tryScan(
-      ScanInput input, Job job, ToLongFunction<ScanPlan> maxRowCounts) {
+      ScanInput input, Job job, Function<ScanPlan, FullScan> fullScans) {
     ReportQuery adapted = input.query();
     boolean isTotal = adapted.groupBy().isEmpty();
     ReportQuery scanned =
@@ -144,7 +156,7 @@ public final class TableEngine implements TableScanner {
             () -> {
               ScanPlan plan =
                   new ScanPlan(input.withSelection(scanned, input.selection()), context);
-              return runPlan(plan, context, maxRowCounts.applyAsLong(plan))
+              return runPlan(plan, context, fullScans.apply(plan))
                   .thenApply(
                       found ->
                           new Attempt(
@@ -155,6 +167,9 @@ public final class TableEngine implements TableScanner {
                                           groups
                                               .withStats(context.getStats())
                                               .withProfile(plan.profile)),
+                              context
+                                  .getAllGroups()
+                                  .map(groups -> groups.withProfile(plan.profile)),
                               context.getStats()));
             })
         .whenComplete((_, _) -> context.releaseMemory());
@@ -167,7 +182,7 @@ public final class TableEngine implements TableScanner {
   }
 
   private static CompletableFuture<Optional<PartialResult>> runPlan(
-      ScanPlan plan, ScanContext context, long maxRowCount) {
+      ScanPlan plan, ScanContext context, FullScan fullScan) {
     if (plan.selection.kind() == GroupSelection.Kind.PROBE
         && !plan.query.groupBy().isEmpty()
         && plan.countMaxGroups() > plan.selection.maxRowCount()) {
@@ -181,11 +196,11 @@ public final class TableEngine implements TableScanner {
             found ->
                 found.isPresent()
                     ? CompletableFuture.completedFuture(found)
-                    : runPasses(plan, context, CutoffGuesser.createFor(plan), maxRowCount));
+                    : runPasses(plan, context, CutoffGuesser.createFor(plan), fullScan));
   }
 
   private static CompletableFuture<Optional<PartialResult>> runPasses(
-      ScanPlan plan, ScanContext context, Optional<CutoffGuesser> guesser, long maxRowCount) {
+      ScanPlan plan, ScanContext context, Optional<CutoffGuesser> guesser, FullScan fullScan) {
     long rowCount = plan.profile.rowCount();
     Optional<CutoffGuesser> useful =
         guesser.filter(
@@ -197,8 +212,13 @@ public final class TableEngine implements TableScanner {
                         < rowCount);
     ScanPass pass = new ScanPass(plan, context, useful.orElse(null), plan.points);
     if (useful.isEmpty()) {
-      return pass.runWithin(maxRowCount)
-          .thenApply(collector -> collector.map(GroupCollector::buildResult));
+      pass.keepAllGroups(fullScan.maxKeptCount());
+      return pass.runWithin(fullScan.maxRowCount())
+          .thenApply(
+              collector -> {
+                collector.flatMap(GroupCollector::buildAllGroups).ifPresent(context::setAllGroups);
+                return collector.map(GroupCollector::buildResult);
+              });
     }
     return pass.runPass()
         .thenCompose(
@@ -209,6 +229,6 @@ public final class TableEngine implements TableScanner {
                         plan,
                         context,
                         useful.map(failed -> failed.widenBy(GUESS_GROWTH_FACTOR)),
-                        maxRowCount));
+                        fullScan));
   }
 }
