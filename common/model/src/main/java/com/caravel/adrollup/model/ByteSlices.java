@@ -20,6 +20,26 @@ public final class ByteSlices {
     return (long) WORD.get(bytes, offset);
   }
 
+  public static void writeWord(byte[] bytes, int offset, long word) {
+    WORD.set(bytes, offset, word);
+  }
+
+  /** Works like {@link #readWord}, and reads zeros after the end of bytes. */
+  public static long readPaddedWord(byte[] bytes, int offset) {
+    int lastOffset = bytes.length - Long.BYTES;
+    if (offset <= lastOffset) {
+      return readWord(bytes, offset);
+    }
+    if (lastOffset >= 0 && offset < bytes.length) {
+      return readWord(bytes, lastOffset) >>> ((offset - lastOffset) * Byte.SIZE);
+    }
+    long word = 0;
+    for (int index = bytes.length - 1; index >= offset; index--) {
+      word = (word << Byte.SIZE) | Byte.toUnsignedLong(bytes[index]);
+    }
+    return word;
+  }
+
   /**
    * Copies length bytes from source[start] to target[position], and may overwrite the bytes after
    * them. For short ranges, three words cost less than a call of System.arraycopy.

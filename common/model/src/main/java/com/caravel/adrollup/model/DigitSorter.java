@@ -61,11 +61,7 @@ public final class DigitSorter {
 
   /** Returns the indexes of UTF-8 {@code values} in code point order. */
   public static int[] sortTexts(byte[][] values) {
-    int maxLength = 0;
-    for (byte[] value : values) {
-      maxLength = Math.max(maxLength, value.length);
-    }
-    return sortTexts(values.length, item -> values[item], maxLength);
+    return TextSorter.sortTexts(values);
   }
 
   /**

@@ -13,10 +13,14 @@ public final class ValueConversions {
   private final Map<EventField, Map<String, String>> valueMapsByField;
   private final @Nullable TimeFormat timeFormat;
 
+  /** Parsers test it for every value. */
+  private final boolean isEmpty;
+
   private ValueConversions(
       Map<EventField, Map<String, String>> valueMapsByField, @Nullable TimeFormat timeFormat) {
     this.valueMapsByField = valueMapsByField;
     this.timeFormat = timeFormat;
+    isEmpty = valueMapsByField.isEmpty() && timeFormat == null;
   }
 
   /**
@@ -51,7 +55,7 @@ public final class ValueConversions {
   }
 
   public boolean isEmpty() {
-    return valueMapsByField.isEmpty() && timeFormat == null;
+    return isEmpty;
   }
 
   /** Returns whether a value of field can differ from its standard reading. */

@@ -54,15 +54,9 @@ public final class PageAdvice {
    */
   public static void requestHugePages(MemorySegment zeroedMemory) {
     if (IS_LINUX) {
-      allowHugePages(zeroedMemory);
-      advisePages(zeroedMemory, 0, zeroedMemory.byteSize() & -HUGE_PAGE_BYTES, MADV_DONTNEED);
-    }
-  }
-
-  /** Works like {@link #requestHugePages}, but leaves the replacement to a kernel thread. */
-  public static void allowHugePages(MemorySegment memory) {
-    if (IS_LINUX) {
-      advisePages(memory, 0, memory.byteSize() & -HUGE_PAGE_BYTES, LINUX_MADV_HUGEPAGE);
+      long end = zeroedMemory.byteSize() & -HUGE_PAGE_BYTES;
+      advisePages(zeroedMemory, 0, end, LINUX_MADV_HUGEPAGE);
+      advisePages(zeroedMemory, 0, end, MADV_DONTNEED);
     }
   }
 

@@ -102,6 +102,23 @@ final class CubeRows {
     size += count;
   }
 
+  /** Returns the rows that have code on axis, with 0 instead. */
+  CubeRows selectCode(int axis, int code) {
+    int count = 0;
+    for (int row = 0; row < size; row++) {
+      count += getCode(row, axis) == code ? 1 : 0;
+    }
+    CubeRows selected = new CubeRows(count, layout);
+    for (int row = 0; selected.size < count; row++) {
+      if (getCode(row, axis) == code) {
+        int offset = selected.size++ * stride;
+        System.arraycopy(words, row * stride, selected.words, offset, stride);
+        selected.words[offset + WORDS[axis]] ^= (long) code << SHIFTS[axis];
+      }
+    }
+    return selected;
+  }
+
   /** Returns up to count evenly spread rows. */
   CubeRows selectEvenly(int count) {
     if (count >= size) {
@@ -329,11 +346,22 @@ final class CubeRows {
   private void addMeasures(CodeBatch batch, int start, int end) {
     long[] rows = words;
     int[] offsets = targets;
-    for (int measure = 0; measure < measures.length; measure++) {
+    // A batch's rows may exceed the L1 cache, so each pass adds two measures.
+    int measure = 0;
+    for (; measure + 1 < measures.length; measure += 2) {
       long[] values = batch.measures[measures[measure]];
+      long[] nextValues = batch.measures[measures[measure + 1]];
       int word = KEY_WORD_COUNT + measure;
       for (int row = start; row < end; row++) {
-        rows[offsets[row] + word] += values[row];
+        int offset = offsets[row] + word;
+        rows[offset] += values[row];
+        rows[offset + 1] += nextValues[row];
+      }
+    }
+    if (measure < measures.length) {
+      long[] values = batch.measures[measures[measure]];
+      for (int row = start; row < end; row++) {
+        rows[offsets[row] + KEY_WORD_COUNT + measure] += values[row];
       }
     }
   }

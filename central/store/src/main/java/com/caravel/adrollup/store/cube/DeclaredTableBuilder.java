@@ -151,18 +151,11 @@ final class DeclaredTableBuilder {
 
   private void writeTypes(CubeRows rows, Cuboid cuboid, DataFileWriter file, List<TreeNode> roots)
       throws IOException {
-    int[] positions = new int[batch.types.length];
     for (int typeCode = 0; typeCode < EventType.MAX_COUNT; typeCode++) {
       if (section.countEvents(typeCode) == 0) {
         continue;
       }
-      CubeRows table = new CubeRows(0, layout);
-      for (int start = 0; start < rows.size(); start += batch.size) {
-        rows.readRows(start, Math.min(rows.size(), start + positions.length), batch);
-        System.arraycopy(batch.codes[TYPE_AXIS], 0, batch.types, 0, batch.size);
-        Arrays.fill(batch.codes[TYPE_AXIS], 0);
-        table.appendRows(batch, positions, batch.findRows(typeCode, positions));
-      }
+      CubeRows table = rows.selectCode(TYPE_AXIS, typeCode);
       TreeNode root =
           TreeWriter.writeRoot(
               TreeWriter.writeRowGroups(table, Box.UNBOUNDED, limits.getMaxLeafRows(), file), file);

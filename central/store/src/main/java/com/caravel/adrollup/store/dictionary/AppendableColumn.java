@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class AppendableColumn implements Column {
   final ByteDictionary values;
 
+  /** If so, each value's code is that of its tuple, and the buffers below stay empty. */
   private final boolean sharesValues;
 
   /** An int32 for each tuple: its value code. */
@@ -42,10 +43,11 @@ final class AppendableColumn implements Column {
 
   /** Records that the value of the next tuple, tupleCode, is bytes[start, end). */
   void addTuple(int tupleCode, byte[] bytes, int start, int end) {
-    MemorySegment newest =
-        newestTuples.ensureCapacity(
-            ((sharesValues ? tupleCode : getValueCount()) + 1L) * Integer.BYTES);
-    int valueCode = sharesValues ? tupleCode : internValue(bytes, start, end);
+    if (sharesValues) {
+      return;
+    }
+    MemorySegment newest = newestTuples.ensureCapacity((getValueCount() + 1L) * Integer.BYTES);
+    int valueCode = internValue(bytes, start, end);
     long byteCount = (tupleCode + 1L) * Integer.BYTES;
     projection.ensureCapacity(byteCount).setAtIndex(LittleEndian.INT_LAYOUT, tupleCode, valueCode);
     previousTuples
@@ -73,13 +75,12 @@ final class AppendableColumn implements Column {
 
   /** Makes room for factor times the present tupleCount tuples. */
   void reserveMultiple(int tupleCount, int factor) {
+    if (sharesValues) {
+      return;
+    }
     long byteCount = (long) tupleCount * factor * Integer.BYTES;
     projection.reserveBytes(byteCount);
     previousTuples.reserveBytes(byteCount);
-    if (sharesValues) {
-      newestTuples.reserveBytes(byteCount);
-      return;
-    }
     // Values that repeat grow more slowly than the tuples.
     if (getValueCount() > tupleCount - tupleCount / factor) {
       newestTuples.reserveBytes(byteCount);
@@ -131,6 +132,9 @@ final class AppendableColumn implements Column {
 
   @Override
   public int getValueCode(int tupleCode) {
+    if (sharesValues) {
+      return tupleCode;
+    }
     while (successor == null) {
       try {
         return projection.getMemory().getAtIndex(LittleEndian.INT_LAYOUT, tupleCode);
@@ -143,6 +147,10 @@ final class AppendableColumn implements Column {
 
   @Override
   public void projectCodes(int[] tupleCodes, int count, int[] valueCodes) {
+    if (sharesValues) {
+      System.arraycopy(tupleCodes, 0, valueCodes, 0, count);
+      return;
+    }
     Column replacement = successor;
     if (replacement != null) {
       replacement.projectCodes(tupleCodes, count, valueCodes);
@@ -165,6 +173,12 @@ final class AppendableColumn implements Column {
 
   @Override
   public void projectRange(int startTuple, int count, int[] valueCodes) {
+    if (sharesValues) {
+      for (int index = 0; index < count; index++) {
+        valueCodes[index] = startTuple + index;
+      }
+      return;
+    }
     while (successor == null) {
       try {
         MemorySegment.copy(
@@ -184,6 +198,9 @@ final class AppendableColumn implements Column {
 
   @Override
   public IntStream findTuples(int valueCode) {
+    if (sharesValues) {
+      return IntStream.of(valueCode);
+    }
     Column replacement = successor;
     if (replacement != null) {
       return replacement.findTuples(valueCode);

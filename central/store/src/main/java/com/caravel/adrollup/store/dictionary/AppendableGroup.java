@@ -19,6 +19,9 @@ final class AppendableGroup extends GroupDictionary {
   private final NativeBuffer tupleHashes;
   private final AppendableColumn[] columns;
 
+  /** The number of tuples that tupleCache can hold. */
+  private int shortTupleCount;
+
   /** Has the same codes, and serves all reads once it is set. */
   private volatile @Nullable GroupDictionary successor;
 
@@ -250,7 +253,12 @@ final class AppendableGroup extends GroupDictionary {
         .ensureCapacity((code + 1L) * Long.BYTES)
         .setAtIndex(LittleEndian.LONG_LAYOUT, code, hash);
     tuples.addEntry(hash, bytes, start, end);
-    for (int offered = tupleCache.growCache(code + 1) ? 0 : code; offered <= code; offered++) {
+    if (!EntryCache.fitsLine(end - start)) {
+      return code;
+    }
+    for (int offered = tupleCache.growCache(++shortTupleCount) ? 0 : code;
+        offered <= code;
+        offered++) {
       tupleCache.offerEntry(
           tupleHashes.getMemory().getAtIndex(LittleEndian.LONG_LAYOUT, offered),
           tuples.sliceEntry(offered));

@@ -32,6 +32,9 @@ public final class Dictionary implements StoreDictionary {
 
   public static final int REASON_PART = DimensionGroup.COUNT;
 
+  /** Bounds the time for which {@link #createSuccessor} blocks the event loop. */
+  private static final int MAX_INHERITED_ADVERTISERS = 1 << 14;
+
   /** Stands for every declared part that a dictionary lacks. No tuple is added to it. */
   private static final AppendableGroup DEFAULT_PART =
       new AppendableGroup(BUILT_IN_PART_COUNT, NativeMemory.createCollected());
@@ -79,6 +82,22 @@ public final class Dictionary implements StoreDictionary {
     overlay.base = this;
     overlay.addParts(getPartCount());
     return overlay;
+  }
+
+  /**
+   * Returns an appendable dictionary in which the first advertisers keep their value codes, through
+   * one ad tuple each. Segments of both then have their sections in one order, so a read of all
+   * advertisers loads each block once.
+   */
+  public Dictionary createSuccessor() {
+    Dictionary successor = new Dictionary();
+    GroupDictionary ads = successor.requireGroup(DimensionGroup.AD);
+    int advertiserCount = Math.min(getValueCount(Dimension.ADVERTISER), MAX_INHERITED_ADVERTISERS);
+    for (int code = 0; code < advertiserCount; code++) {
+      int tupleCode = findTuples(Dimension.ADVERTISER, code).findFirst().orElseThrow();
+      var _ = ads.internTuple(getGroup(DimensionGroup.AD).getTuple(tupleCode));
+    }
+    return successor;
   }
 
   /** Returns whether this is other, or an overlay of it. */

@@ -23,7 +23,13 @@ final class EntryCache {
     lines = new NativeBuffer(memory);
   }
 
-  /** Returns true if entryCount entries need more lines, which are then all empty. */
+  static boolean fitsLine(int entryLength) {
+    return Entries.HEADER_BYTES + entryLength <= LINE_BYTES;
+  }
+
+  /**
+   * Returns true if entryCount entries that fit a line need more lines, which are then all empty.
+   */
   boolean growCache(int entryCount) {
     long lineCount = Math.min(4L * Integer.highestOneBit(entryCount), MAX_LINE_COUNT);
     if (entryCount < MIN_ENTRY_COUNT || lineCount * LINE_BYTES <= lines.getMemory().byteSize()) {
@@ -39,7 +45,7 @@ final class EntryCache {
     long offset = getLineOffset(memory, hash);
     long header = Entries.readHeader(source, 0);
     int length = Entries.getLength(header);
-    if (Entries.HEADER_BYTES + length <= LINE_BYTES && Entries.readHeader(memory, offset) == 0) {
+    if (fitsLine(length) && Entries.readHeader(memory, offset) == 0) {
       MemorySegment.copy(
           source, Entries.HEADER_BYTES, memory, offset + Entries.HEADER_BYTES, length);
       VarHandle.releaseFence();

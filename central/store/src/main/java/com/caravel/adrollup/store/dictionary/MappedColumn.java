@@ -76,6 +76,11 @@ final class MappedColumn implements Column {
     return isInverse(codesByRank, ranksByCode) && isInverse(tuplesByValue, projection);
   }
 
+  /** Returns whether each value has one tuple, with the same code. */
+  boolean hasOneTuplePerValue() {
+    return projection.isIdentity() && getTupleCount() == getValueCount();
+  }
+
   int getTupleCount() {
     return projection.getLength();
   }

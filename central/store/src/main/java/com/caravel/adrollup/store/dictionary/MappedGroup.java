@@ -62,6 +62,19 @@ final class MappedGroup extends GroupDictionary {
   }
 
   @Override
+  public void readTupleHashes(int[] codes, int count, long[] target) {
+    int[] halves = new int[2 * count];
+    for (int index = 0; index < count; index++) {
+      halves[2 * index] = 2 * codes[index];
+      halves[2 * index + 1] = 2 * codes[index] + 1;
+    }
+    hashes.mapCodes(halves, halves.length, halves);
+    for (int index = 0; index < count; index++) {
+      target[index] = joinHalves(halves[2 * index], halves[2 * index + 1]);
+    }
+  }
+
+  @Override
   public int internTuple(byte[] tuple) {
     throw new IllegalStateException("The dictionary is immutable");
   }
@@ -108,12 +121,18 @@ final class MappedGroup extends GroupDictionary {
 
   /** Implements {@link Dictionary#verifyIndexes}. */
   void verifyIndexes(boolean isOrdered, ParallelTasks tasks) throws IOException {
+    // If tuples and values correspond, the pass in value order also verifies the tuples' hashes,
+    // and no block is decoded twice.
+    boolean areValuesTuples = columns.length == 1 && columns[0].hasOneTuplePerValue();
     for (MappedColumn column : columns) {
       check(
           column.hasValidInverses() && (!isOrdered || column.ranksByCode.isIdentity()), "index", 0);
-      CodeRange.processAll(tasks, column.getValueCount(), range -> verifyValues(column, range));
+      CodeRange.processAll(
+          tasks, column.getValueCount(), range -> verifyValues(column, range, areValuesTuples));
     }
-    CodeRange.processAll(tasks, getTupleCount(), range -> verifyTuples(range, isOrdered));
+    if (!areValuesTuples) {
+      CodeRange.processAll(tasks, getTupleCount(), range -> verifyTuples(range, isOrdered));
+    }
   }
 
   private int compareTuple(int tupleCode, int[] valueCodes) {
@@ -124,12 +143,22 @@ final class MappedGroup extends GroupDictionary {
     return comparison;
   }
 
-  private static void verifyValues(MappedColumn column, CodeRange ranks) throws IOException {
+  private void verifyValues(MappedColumn column, CodeRange ranks, boolean areValuesTuples)
+      throws IOException {
+    int[] codes = new int[areValuesTuples ? ranks.getCount() : 0];
+    long[] storedHashes = new long[codes.length];
+    column.codesByRank.readRange(ranks.start(), codes.length, codes);
+    readTupleHashes(codes, codes.length, storedHashes);
     IntFunction<byte[]> reader = column.values.createReader();
     byte[] previous = ranks.start() == 0 ? null : reader.apply(ranks.start() - 1);
     for (int rank = ranks.start(); rank < ranks.end(); rank++) {
       byte[] value = reader.apply(rank);
       check(previous == null || Arrays.compareUnsigned(previous, value) < 0, "value order", rank);
+      if (areValuesTuples) {
+        int row = rank - ranks.start();
+        long hash = hashTuple(layout.encodeTuple(new byte[][] {value}));
+        check(hash == storedHashes[row], "tuple hash", codes[row]);
+      }
       previous = value;
     }
   }

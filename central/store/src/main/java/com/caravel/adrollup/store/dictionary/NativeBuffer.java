@@ -1,6 +1,5 @@
 package com.caravel.adrollup.store.dictionary;
 
-import com.caravel.adrollup.store.column.PageAdvice;
 import java.lang.foreign.MemorySegment;
 
 /**
@@ -45,8 +44,7 @@ final class NativeBuffer {
   /** Works like {@link #ensureCapacity}, for the load of a log, whose size is known. */
   MemorySegment reserveBytes(long byteCount) {
     if (memory.byteSize() < byteCount) {
-      // Faulting the pages a second time would double the cost of filling them.
-      replaceMemory(owner.allocateBuffer(byteCount, PageAdvice::allowHugePages).copyFrom(memory));
+      replaceMemory(allocateMemory(byteCount).copyFrom(memory));
     }
     return memory;
   }

@@ -6,7 +6,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
 import java.util.IdentityHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 
 /**
  * The off-heap memory of one dictionary. Thread-safe.
@@ -64,18 +63,17 @@ public final class NativeMemory {
 
   /** Returns zeroed memory. */
   MemorySegment allocateBuffer(long size) {
-    return allocateBuffer(size, PageAdvice::requestHugePages);
-  }
-
-  MemorySegment allocateBuffer(long size, Consumer<MemorySegment> hugePageAdvice) {
     // Accesses are random, so with small pages most of them would miss the TLB.
     boolean hasHugePages = size >= PageAdvice.HUGE_PAGE_BYTES;
     boolean isExplicit = freesExplicitly && size >= MIN_FREED_BYTES;
     Arena arena = isExplicit ? Arena.ofShared() : Arena.ofAuto();
+    long alignment = hasHugePages ? PageAdvice.HUGE_PAGE_BYTES : CACHE_LINE_BYTES;
     MemorySegment buffer =
-        arena.allocate(size, hasHugePages ? PageAdvice.HUGE_PAGE_BYTES : CACHE_LINE_BYTES);
+        isExplicit
+            ? ZeroedMemory.allocateMemory(arena, size, alignment)
+            : arena.allocate(size, alignment);
     if (hasHugePages) {
-      hugePageAdvice.accept(buffer);
+      PageAdvice.requestHugePages(buffer);
     }
     byteCount.addAndGet(size);
     if (isExplicit) {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.dictionary;
 
+import com.caravel.adrollup.model.ByteSlices;
 import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.store.column.ByteOutput;
 import com.caravel.adrollup.store.column.ByteSink;
@@ -124,13 +125,13 @@ final class SymbolTable {
       for (int start = 0, previousLength = 0; start < text.length; start += previousLength) {
         int code = encoder.findLongestSymbol(text, start);
         int length = code == ESCAPE_CODE ? 1 : symbolLengths[code];
-        gains.addGain(truncateWord(readWord(text, start), length), length, length);
+        gains.addGain(truncateWord(ByteSlices.readPaddedWord(text, start), length), length, length);
         // A byte without a symbol takes two, so single bytes get an advantage.
         gains.addGain(Byte.toUnsignedLong(text[start]), 1, length == 1 ? 4 : 1);
         if (joinsSymbols && previousLength > 0 && previousLength < Long.BYTES) {
           int joinedLength = Math.min(Long.BYTES, previousLength + length);
           gains.addGain(
-              truncateWord(readWord(text, start - previousLength), joinedLength),
+              truncateWord(ByteSlices.readPaddedWord(text, start - previousLength), joinedLength),
               joinedLength,
               joinedLength);
         }
@@ -140,37 +141,36 @@ final class SymbolTable {
     return new SymbolTable(gains.takeBest(ESCAPE_CODE));
   }
 
-  /** Returns up to 8 bytes from start, followed by zeros. */
-  private static long readWord(byte[] text, int start) {
-    if (start + Long.BYTES <= text.length) {
-      return LittleEndian.getLong(text, start);
-    }
-    long word = 0;
-    for (int index = text.length - 1; index >= start; index--) {
-      word = (word << Byte.SIZE) | Byte.toUnsignedLong(text[index]);
-    }
-    return word;
-  }
-
   private static long truncateWord(long word, int byteCount) {
     return word & (-1L >>> -(Byte.SIZE * byteCount));
   }
 
   /** An index of the symbols by their first bytes. Immutable. */
   final class Encoder {
-    private final int[] codesBySingleByte = new int[1 << Byte.SIZE];
+    private final byte[] codesBySingleByte = new byte[1 << Byte.SIZE];
 
-    /** The chains of longer symbols whose first two bytes have one hash, longest first. */
+    /** For any two bytes, the longest symbol of up to two that they start with. */
+    private final byte[] codesByPair = new byte[1 << Character.SIZE];
+
+    /** The chains of longer symbols whose first three bytes have one hash, longest first. */
     private final int[] firstCodesByBucket = new int[1 << BUCKET_BITS];
 
     private final int[] nextCodes = new int[getSymbolCount()];
 
     Encoder() {
-      Arrays.fill(codesBySingleByte, ESCAPE_CODE);
+      Arrays.fill(codesBySingleByte, (byte) ESCAPE_CODE);
       Arrays.fill(firstCodesByBucket, ESCAPE_CODE);
-      for (int code = 0; code < getSymbolCount(); code++) {
-        if (symbolLengths[code] == 1) {
-          codesBySingleByte[(int) symbolBytes[code]] = code;
+      // The symbols ascend by length.
+      int code = 0;
+      for (; code < getSymbolCount() && symbolLengths[code] == 1; code++) {
+        codesBySingleByte[(int) symbolBytes[code]] = (byte) code;
+      }
+      for (int start = 0; start < codesByPair.length; start += codesBySingleByte.length) {
+        System.arraycopy(codesBySingleByte, 0, codesByPair, start, codesBySingleByte.length);
+      }
+      for (; code < getSymbolCount(); code++) {
+        if (symbolLengths[code] == 2) {
+          codesByPair[(int) symbolBytes[code]] = (byte) code;
         } else {
           nextCodes[code] = firstCodesByBucket[getBucket(symbolBytes[code])];
           firstCodesByBucket[getBucket(symbolBytes[code])] = code;
@@ -200,7 +200,7 @@ final class SymbolTable {
     }
 
     private int findLongestSymbol(byte[] text, int start) {
-      long word = readWord(text, start);
+      long word = ByteSlices.readPaddedWord(text, start);
       for (int code = firstCodesByBucket[getBucket(word)];
           code != ESCAPE_CODE;
           code = nextCodes[code]) {
@@ -209,11 +209,12 @@ final class SymbolTable {
           return code;
         }
       }
-      return codesBySingleByte[(int) word & 0xFF];
+      return Byte.toUnsignedInt(
+          text.length - start > 1 ? codesByPair[(char) word] : codesBySingleByte[(int) word]);
     }
 
     private static int getBucket(long word) {
-      return (((int) word & 0xFFFF) * 0x9E3779B9) >>> (Integer.SIZE - BUCKET_BITS);
+      return (((int) word & 0xFFFFFF) * 0x9E3779B9) >>> (Integer.SIZE - BUCKET_BITS);
     }
   }
 }

@@ -45,7 +45,45 @@ final class ValueMerger {
         IntFunction<byte[]> reader = mapped.values.createReader();
         return position -> reader.apply(mapped.ranksByCode.mapCode(codes.get(position)));
       }
-      return position -> column.getValue(codes.get(position));
+      return new ReadAheadReader(column, codes);
+    }
+  }
+
+  /**
+   * Reads the values of codes by position. They are scattered in memory, so consecutive positions
+   * are read together, which overlaps their cache misses.
+   */
+  private static final class ReadAheadReader implements IntFunction<byte[]> {
+    private static final int READ_AHEAD_COUNT = 32;
+
+    private final Column column;
+    private final IntArray codes;
+    private byte[][] values = {};
+    private int startPosition;
+
+    /** Keeps the loads of the prefetch alive. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchedSum;
+
+    ReadAheadReader(Column column, IntArray codes) {
+      this.column = column;
+      this.codes = codes;
+    }
+
+    @Override
+    public byte[] apply(int position) {
+      int endPosition = startPosition + values.length;
+      if (position < startPosition || position >= endPosition) {
+        int count = position == endPosition ? READ_AHEAD_COUNT : 1;
+        int[] valueCodes = codes.copyRange(position, Math.min(codes.getLength(), position + count));
+        prefetchedSum = column.prefetchValues(valueCodes, valueCodes.length);
+        values = new byte[valueCodes.length][];
+        for (int index = 0; index < values.length; index++) {
+          values[index] = column.getValue(valueCodes[index]);
+        }
+        startPosition = position;
+      }
+      return values[position - startPosition];
     }
   }
 

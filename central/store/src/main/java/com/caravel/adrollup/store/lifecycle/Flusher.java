@@ -138,10 +138,10 @@ final class Flusher {
   void freezeMemtable() {
     StoreView view = state.getView();
     Dictionary dictionary = view.active().getDictionary();
-    if (state.getLimits().isDictionaryFull(dictionary)
-        || isGenerationDue()
-        || view.progress().retention().hasPurgedAdvertiser(dictionary)) {
+    if (isGenerationDue() || view.progress().retention().hasPurgedAdvertiser(dictionary)) {
       dictionary = new Dictionary();
+    } else if (state.getLimits().isDictionaryFull(dictionary)) {
+      dictionary = dictionary.createSuccessor();
     }
     generationDayMs = getCurrentDayMs();
     frozenProgress = view.progress();

@@ -144,12 +144,14 @@ public final class BodyHasher {
       RowBuffer rows, Dictionary dictionary, long[] hashes) {
     long[] termSums = new long[rows.getRowCount()];
     long[] values = new long[termSums.length];
+    int[] codes = new int[termSums.length];
     for (DimensionGroup group : rows.getDeclaredColumns().listGroups()) {
-      IntToLongFunction tupleHashes = dictionary.getGroup(group).getTupleHashes();
-      rows.readCodes(group, values, 0);
+      rows.readCodes(group, codes);
+      dictionary.getGroup(group).readTupleHashes(codes, codes.length, values);
+      int fieldNumber = group.getIndex();
       for (int row = 0; row < termSums.length; row++) {
-        long term = computeTerm(group.getIndex(), tupleHashes.applyAsLong((int) values[row]));
-        termSums[row] += values[row] == 0 ? 0 : term;
+        // The mask omits a default without a branch, which the data would make unpredictable.
+        termSums[row] += computeTerm(fieldNumber, values[row]) & (-(long) codes[row] >> 63);
       }
     }
     for (Measure amount : rows.getDeclaredColumns().listAmounts()) {
@@ -169,8 +171,7 @@ public final class BodyHasher {
   }
 
   private static long computeAmountTerm(Measure amount, long value) {
-    long term = computeTerm(-amount.getAmountNumber(), value);
-    return value == 0 ? 0 : term;
+    return computeTerm(-amount.getAmountNumber(), value) & ((value | -value) >> 63);
   }
 
   private static long addTerms(long hash, long termSum) {

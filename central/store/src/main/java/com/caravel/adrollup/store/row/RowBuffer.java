@@ -232,6 +232,15 @@ public final class RowBuffer {
     System.arraycopy(source, 0, words, getColumnStart(word), rowCount);
   }
 
+  /** Sets one word of row targetRows[i] to source[sourceStart + i]. */
+  void scatterColumn(int word, long[] source, int sourceStart, int[] targetRows) {
+    long[] target = words;
+    int start = getColumnStart(word);
+    for (int index = 0; index < targetRows.length; index++) {
+      target[start + targetRows[index]] = source[sourceStart + index];
+    }
+  }
+
   private int getColumnStart(int word) {
     return offset + word * rowCapacity;
   }
@@ -435,7 +444,7 @@ public final class RowBuffer {
     return (getIdLength(row) + Long.BYTES - 1) >>> 3;
   }
 
-  private int findCodeWord(int groupIndex) {
+  int findCodeWord(int groupIndex) {
     return groupIndex < DimensionGroup.COUNT
         ? FIRST_CODE_WORD + (groupIndex >> 1)
         : firstDeclaredWord + ((groupIndex - DimensionGroup.COUNT) >> 1);

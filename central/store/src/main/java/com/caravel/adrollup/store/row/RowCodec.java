@@ -1,6 +1,5 @@
 package com.caravel.adrollup.store.row;
 
-import com.caravel.adrollup.model.batch.DeclaredColumns;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.batch.EventBatchBuilder;
 import com.caravel.adrollup.model.event.DimensionGroup;
@@ -10,6 +9,8 @@ import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.column.LittleEndian;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Converts between {@link EventBatch} rows and {@link RowBuffer} rows. */
@@ -36,24 +37,15 @@ public final class RowCodec {
    */
   public static void encodeRows(
       EventBatch batch, int startRow, int[][] storeCodes, int[] targetRows, RowBuffer target) {
-    encodeHeadersAndIds(batch, startRow, targetRows, target);
-    long[] timesMs = batch.getEventTimesMs();
-    long[] costs = batch.getCostMicros();
-    long[] revenues = batch.getRevenueMicros();
-    long[] savedTimesMs = batch.getSavedTimesMs();
+    encodeScalarFields(batch, startRow, targetRows, target);
     int[] adCodes = batch.getCodes(DimensionGroup.AD);
     int[] inventoryCodes = batch.getCodes(DimensionGroup.INVENTORY);
     int[] geoCodes = batch.getCodes(DimensionGroup.GEO);
     int[] clientCodes = batch.getCodes(DimensionGroup.CLIENT);
     for (int index = 0; index < targetRows.length; index++) {
       int batchRow = startRow + index;
-      int row = targetRows[index];
-      target.setWord(row, RowBuffer.TIME_WORD, timesMs[batchRow]);
-      target.setWord(row, RowBuffer.COST_WORD, costs[batchRow]);
-      target.setWord(row, RowBuffer.REVENUE_WORD, revenues[batchRow]);
-      target.setWord(row, RowBuffer.SAVED_TIME_WORD, savedTimesMs[batchRow]);
       target.setTupleCodes(
-          row,
+          targetRows[index],
           storeCodes[0][adCodes[batchRow]],
           storeCodes[1][inventoryCodes[batchRow]],
           storeCodes[2][geoCodes[batchRow]],
@@ -64,18 +56,22 @@ public final class RowCodec {
     }
   }
 
-  /** Encodes all rows of batch in their order, with 0 for every tuple code. */
+  /** Encodes all rows of batch in their order, without tuple codes and declared columns. */
   public static RowBuffer encodeWithoutTuples(EventBatch batch) {
     int rowCount = batch.getRowCount();
-    int[][] codes =
-        batch.listGroups().stream()
-            .map(group -> new int[batch.getTuples(group).getTupleCount()])
-            .toArray(int[][]::new);
-    RowBuffer rows =
-        new RowBuffer(countIdWords(batch, 0, rowCount), batch.getDeclaredColumns(), rowCount);
+    RowBuffer rows = new RowBuffer(countIdWords(batch, 0, rowCount), rowCount);
     rows.setRowCount(rowCount);
-    encodeRows(batch, 0, codes, IntStream.range(0, rowCount).toArray(), rows);
+    encodeScalarFields(batch, 0, IntStream.range(0, rowCount).toArray(), rows);
     return rows;
+  }
+
+  private static void encodeScalarFields(
+      EventBatch batch, int startRow, int[] targetRows, RowBuffer target) {
+    encodeHeadersAndIds(batch, startRow, targetRows, target);
+    target.scatterColumn(RowBuffer.TIME_WORD, batch.getEventTimesMs(), startRow, targetRows);
+    target.scatterColumn(RowBuffer.COST_WORD, batch.getCostMicros(), startRow, targetRows);
+    target.scatterColumn(RowBuffer.REVENUE_WORD, batch.getRevenueMicros(), startRow, targetRows);
+    target.scatterColumn(RowBuffer.SAVED_TIME_WORD, batch.getSavedTimesMs(), startRow, targetRows);
   }
 
   /** Adds one row, whose codes belong to dictionary, to target. */
@@ -166,22 +162,25 @@ public final class RowCodec {
             advertiser, rows.getTypeCode(row), rows.getTimeMs(row), id, 0, id.length));
   }
 
-  /** Goes row by row, because the target rows are scattered and span several cache lines each. */
   private static void encodeDeclaredValues(
       EventBatch batch, int startRow, int[][] storeCodes, int[] targetRows, RowBuffer target) {
-    DeclaredColumns columns = batch.getDeclaredColumns();
-    int[][] codes = batch.listGroups().stream().map(batch::getCodes).toArray(int[][]::new);
-    long[][] amounts = columns.listAmounts().stream().map(batch::getAmounts).toArray(long[][]::new);
-    int[] amountWords = columns.listAmounts().stream().mapToInt(target::findAmountWord).toArray();
-    for (int index = 0; index < targetRows.length; index++) {
-      int batchRow = startRow + index;
-      for (int groupIndex = DimensionGroup.COUNT; groupIndex < codes.length; groupIndex++) {
-        target.setTupleCode(
-            targetRows[index], groupIndex, storeCodes[groupIndex][codes[groupIndex][batchRow]]);
+    List<DimensionGroup> groups = batch.getDeclaredColumns().listGroups();
+    long[] words = new long[targetRows.length];
+    for (int index = 0; index < groups.size(); index += 2) {
+      Arrays.fill(words, 0);
+      for (DimensionGroup group : groups.subList(index, Math.min(index + 2, groups.size()))) {
+        int[] codes = batch.getCodes(group);
+        int[] translation = storeCodes[group.getIndex()];
+        int shift = (group.getIndex() & 1) * Integer.SIZE;
+        for (int row = 0; row < words.length; row++) {
+          words[row] |= (long) translation[codes[startRow + row]] << shift;
+        }
       }
-      for (int amountIndex = 0; amountIndex < amounts.length; amountIndex++) {
-        target.setWord(targetRows[index], amountWords[amountIndex], amounts[amountIndex][batchRow]);
-      }
+      target.scatterColumn(target.findCodeWord(groups.get(index).getIndex()), words, 0, targetRows);
+    }
+    for (Measure amount : batch.getDeclaredColumns().listAmounts()) {
+      target.scatterColumn(
+          target.findAmountWord(amount), batch.getAmounts(amount), startRow, targetRows);
     }
   }
 

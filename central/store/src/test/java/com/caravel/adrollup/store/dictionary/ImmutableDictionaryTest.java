@@ -189,7 +189,24 @@ class ImmutableDictionaryTest {
   }
 
   @Test
-  void verificationFindsHashesOfOtherTuples() throws IOException {
+  void successorKeepsOnlyTheCodesOfAdvertisers() {
+    Dictionary full = createDictionary(7, 500);
+
+    Dictionary successor = full.createSuccessor();
+
+    int advertiserCount = full.getValueCount(Dimension.ADVERTISER);
+    assertThat(successor.getTupleCount(DimensionGroup.AD)).isEqualTo(advertiserCount).isPositive();
+    assertThat(successor.getTupleCount(DimensionGroup.INVENTORY)).isZero();
+    for (int code = 0; code < advertiserCount; code++) {
+      assertThat(successor.getLong(Dimension.ADVERTISER, code))
+          .isEqualTo(full.getLong(Dimension.ADVERTISER, code));
+    }
+  }
+
+  /** The tuples of the reasons are single values, which are verified in another pass. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, Dictionary.REASON_PART})
+  void verificationFindsHashesOfOtherTuples(int partIndex) throws IOException {
     try (DataFileWriter writer =
         new DataFileWriter(directory, DictionaryFile.IMMUTABLE_EXTENSION)) {
       List<MappedGroup.Location> parts =
@@ -201,12 +218,12 @@ class ImmutableDictionaryTest {
                   arena,
                   new ArrayList<>())
               .parts();
-      MappedGroup.Location first = parts.getFirst();
+      MappedGroup.Location part = parts.get(partIndex);
       parts.set(
-          0,
+          partIndex,
           new MappedGroup.Location(
-              PackedInts.writeArray(writer, random.ints(first.hashes().length()).toArray()),
-              first.columns()));
+              PackedInts.writeArray(writer, random.ints(part.hashes().length()).toArray()),
+              part.columns()));
 
       assertThatThrownBy(
               () ->

@@ -130,23 +130,17 @@ public final class EventBatchBuilder {
    */
   public void setValue(DimensionGroup group, byte[] bytes, int start, int end) {
     if (start < end) {
-      TupleDictionary dictionary = requireDictionary(group);
-      dictionary.queueTuple(
-          Tuples.writeDeclaredValue(
-              bytes, start, end, dictionary.reserveQueueBytes(), dictionary.getQueueEnd()),
-          rowCount,
-          columns.codesByGroup[group.getIndex()]);
+      Tuples.checkValueLength(end - start);
+      int code = requireDictionary(group).internTuple(bytes, start, end);
+      columns.codesByGroup[group.getIndex()][rowCount] = code;
     }
   }
 
   /** Works like {@link #setValue} for an integer dimension. */
   public void setInteger(DimensionGroup group, long value) {
     if (value != 0) {
-      TupleDictionary dictionary = requireDictionary(group);
-      dictionary.queueTuple(
-          Tuples.writeLong(value, dictionary.reserveQueueBytes(), dictionary.getQueueEnd()),
-          rowCount,
-          columns.codesByGroup[group.getIndex()]);
+      int code = requireDictionary(group).internInteger(value);
+      columns.codesByGroup[group.getIndex()][rowCount] = code;
     }
   }
 

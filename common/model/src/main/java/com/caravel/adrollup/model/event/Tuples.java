@@ -71,14 +71,6 @@ public final class Tuples {
     return tuple;
   }
 
-  /** Copies a declared dimension's tuple to target[position], and returns its end offset. */
-  public static int writeDeclaredValue(
-      byte[] bytes, int start, int end, byte[] target, int position) {
-    checkValueLength(end - start);
-    System.arraycopy(bytes, start, target, position, end - start);
-    return position + end - start;
-  }
-
   /**
    * Returns the value of bytes[start, end), which is a declared integer dimension's tuple. It is -1
    * for any other bytes, such as the placeholder of a purged value.
@@ -146,7 +138,8 @@ public final class Tuples {
     return position == end;
   }
 
-  private static void checkValueLength(int length) {
+  /** Throws if length exceeds {@link Dimension#MAX_VALUE_BYTES}. */
+  public static void checkValueLength(int length) {
     if (length > Dimension.MAX_VALUE_BYTES) {
       throw new IllegalArgumentException(
           "Dimension value has %d bytes; the limit is %d"

@@ -99,6 +99,9 @@ public final class LifetimeCommand implements Callable<Integer> {
   @Option(names = "--page-urls", description = "Use page URLs as placements.")
   private boolean hasPageUrls;
 
+  @Option(names = "--wide-schema", description = "Use 40 dimensions, 10 types and 8 amounts.")
+  private boolean isWide;
+
   @Option(
       names = "--publishers",
       description = "Spread the events evenly over this many publishers.")
@@ -154,7 +157,8 @@ public final class LifetimeCommand implements Callable<Integer> {
 
   /** Returns the number of distinct events. */
   private long sendEvents(SimulatedStore store, long durationMs, long intervalMs) {
-    Catalog catalog = new Catalog(seed, hasPageUrls);
+    Catalog builtInCatalog = new Catalog(seed, hasPageUrls);
+    Catalog catalog = isWide ? builtInCatalog.withWideSchema() : builtInCatalog;
     int batchSize =
         Math.clamp(eventRate * STEP_MS / 1000 / timelineCount, MIN_BATCH_SIZE, MAX_BATCH_SIZE);
     long stepCount = Math.max(1, eventRate * durationMs / 1000 / timelineCount / batchSize);
