@@ -51,12 +51,21 @@ class PostgresComparisonTest {
 
   @Test
   void randomStatementsHaveTheSameAnswers() throws Exception {
+    compareRandomStatements("STATEMENT", STATEMENT_COUNT);
+  }
+
+  @Test
+  void statementsWithPushedDownOrderOrSplitAggregatesHaveTheSameAnswers() throws Exception {
+    compareRandomStatements("REWRITTEN", STATEMENT_COUNT / 4);
+  }
+
+  private static void compareRandomStatements(String symbol, int statementCount) throws Exception {
     List<String> differences = new ArrayList<>();
     int nonEmptyCount = 0;
     try (Connection expected = postgres.connect();
         Connection actual = cluster.connect(cluster.createEuroToken())) {
       for (int seed = FIRST_SEED;
-          seed < FIRST_SEED + STATEMENT_COUNT && differences.size() < MAX_REPORTED_COUNT;
+          seed < FIRST_SEED + statementCount && differences.size() < MAX_REPORTED_COUNT;
           seed++) {
         StatementGenerator generator = new StatementGenerator(seed);
         nonEmptyCount +=
@@ -64,14 +73,14 @@ class PostgresComparisonTest {
                     expected,
                     actual,
                     generator.expandSymbol("ZONE"),
-                    generator.expandSymbol("STATEMENT"),
+                    generator.expandSymbol(symbol),
                     differences)
                 ? 1
                 : 0;
       }
     }
     assertThat(String.join("\n", differences)).isEmpty();
-    assertThat(nonEmptyCount).isGreaterThan(STATEMENT_COUNT / 2);
+    assertThat(nonEmptyCount).isGreaterThan(statementCount / 2);
   }
 
   @Test

@@ -50,6 +50,11 @@ class SqlStatementsTest {
           """
       SELECT country, sum(clicks) FROM events WHERE advertiser = 7 AND event_time BETWEEN '2026-03-01' AND '2026-03-09' AND publisher LIKE 'news%' GROUP BY 1 HAVING count(*) >= 2 ORDER BY 2 DESC LIMIT 3 OFFSET 1 \
         | 1 | advertiser:[7] from:2026-03-01T00:00:00Z to:2026-03-09T00:00:00.001Z op:starts_with having:[{metric:events,value:2,op:gte}] order_by:[{field:clicks,direction:desc}] limit:4
+      SELECT creative, round(sum(cost_micros) / 1e6, 2) FROM events WHERE advertiser = 7 GROUP BY 1 ORDER BY 2 DESC LIMIT 3 | 1 | order_by:[{field:cost_micros,direction:desc}] limit:3
+      SELECT creative, sum(cost_micros / 1e6) FROM events WHERE advertiser = 7 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3 | 1 | order_by:[{field:cost_micros,direction:desc}] limit:106
+      SELECT creative, sum(revenue_micros - cost_micros) FROM events WHERE advertiser = 7 GROUP BY 1 ORDER BY 2, 1 LIMIT 3 | 1 | formula:(revenue_micros {field:creative,direction:asc}] limit:3
+      SELECT creative, country, publisher, sum(clicks) / 1000 FROM events GROUP BY 1, 2, 3 ORDER BY 4 DESC, 1 LIMIT 3 | 2 | metrics:[clicks]}
+      SELECT max(event_time), count(*), count(DISTINCT country), count(DISTINCT device) FROM events | 4 | group_by:[device]
       SELECT date_trunc('week', event_time, 'Asia/Tokyo'), count(*) FROM events GROUP BY 1 ORDER BY 1 DESC LIMIT 2 | 1 | group_by:[week] time_zone:Asia/Tokyo limit:2
       SELECT count(*) FROM events WHERE (event_time AT TIME ZONE 'Asia/Tokyo')::date = '2026-03-29' | 1 | from:2026-03-28T15:00:00Z to:2026-03-29T15:00:00Z group_by:[]
       SELECT floor(extract(epoch FROM event_time) / 300), count(*) FROM events WHERE event_time::date = '2026-03-29' GROUP BY 1 | 1 | group_by:[minute]

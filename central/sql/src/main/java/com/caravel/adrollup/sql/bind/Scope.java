@@ -63,7 +63,8 @@ record Scope(List<Field> fields, @Nullable Scope outer) {
       throw SqlState.UNDEFINED_COLUMN.createError(
           "column \"%s\" does not exist"
               .formatted(
-                  name.qualifier().isEmpty() ? name.name() : name.qualifier() + "." + name.name()));
+                  name.qualifier().isEmpty() ? name.name() : name.qualifier() + "." + name.name()),
+          "information_schema.columns lists the columns. Ratios such as ctr, and declared formulas, are not among them: compute them from sums.");
     }
     return value != null ? value : Objects.requireNonNull(outer).resolveName(name);
   }

@@ -62,6 +62,14 @@ public final class SqlException extends ServiceException {
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
               "Give event_time a later lower bound.",
               error);
+      case "result_too_large" ->
+          new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "Restrict event_time or advertiser, or group by fewer columns. LIMIT reduces the report only if ORDER BY starts with a key or with sums, not with a ratio.",
+              new ServiceException(
+                  error.getCategory(),
+                  error.getCode(),
+                  "the statement needs a report of more than max_result_rows groups"));
       case "query_timeout" -> new SqlException(SqlState.QUERY_CANCELED, rangeHint, error);
       case "query_cancelled" -> new SqlException(SqlState.QUERY_CANCELED, "", error);
       case "query_too_complex" -> new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "", error);

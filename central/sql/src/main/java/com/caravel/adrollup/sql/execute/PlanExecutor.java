@@ -11,6 +11,7 @@ import com.caravel.adrollup.sql.plan.Expression;
 import com.caravel.adrollup.sql.plan.Ordering;
 import com.caravel.adrollup.sql.plan.Plan;
 import com.caravel.adrollup.sql.report.AggregateInput;
+import com.caravel.adrollup.sql.report.AggregateSplitter;
 import com.caravel.adrollup.sql.report.AmountUsage;
 import com.caravel.adrollup.sql.report.EventReader;
 import com.caravel.adrollup.sql.report.EventSource;
@@ -24,12 +25,14 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the operators of one execution. */
 final class PlanExecutor {
@@ -50,7 +53,10 @@ final class PlanExecutor {
         .visitOperators(
             operator -> {
               topLevelScanCount.addAndGet(operator instanceof Plan.EventScan ? 1 : 0);
-              repeatsOperators |= operator instanceof Plan.Join join && join.isLateral();
+              repeatsOperators |=
+                  (operator instanceof Plan.Join join && join.isLateral())
+                      || (operator instanceof Plan.Aggregate aggregate
+                          && AggregateSplitter.splitCalls(aggregate).size() > 1);
             });
     evaluator = new Evaluator(query, parameters, context, source, this::open);
     reader =
@@ -151,8 +157,27 @@ final class PlanExecutor {
   }
 
   private Cursor openAggregate(Plan.Aggregate aggregate, RowDemand demand) {
-    AggregateInput reportInput =
-        ReportCompiler.compileAggregate(aggregate, demand, reader, evaluator);
+    List<Plan.Aggregate> parts = AggregateSplitter.splitCalls(aggregate);
+    if (parts.size() > 1) {
+      List<AggregateInput> inputs =
+          parts.stream()
+              .map(part -> ReportCompiler.compileAggregate(part, RowDemand.ALL, reader, evaluator))
+              .filter(Objects::nonNull)
+              .toList();
+      // If one part needs every raw event, that read answers the others too.
+      if (inputs.size() == parts.size()) {
+        List<Cursor> partRows =
+            IntStream.range(0, parts.size())
+                .mapToObj(index -> openGroups(parts.get(index), inputs.get(index)))
+                .toList();
+        return () -> partRows.stream().allMatch(Cursor::advance);
+      }
+    }
+    return openGroups(
+        aggregate, ReportCompiler.compileAggregate(aggregate, demand, reader, evaluator));
+  }
+
+  private Cursor openGroups(Plan.Aggregate aggregate, @Nullable AggregateInput reportInput) {
     AggregateOperator operator = new AggregateOperator(aggregate, evaluator, reportInput);
     if (reportInput == null) {
       return operator.collectGroups(open(aggregate.input(), RowDemand.ALL));
@@ -165,17 +190,30 @@ final class PlanExecutor {
     return groups;
   }
 
-  /** Keeps at most twice the {@code rowCount} first rows. */
   private Cursor openSort(Plan.Sort sort, long rowCount) {
-    AtomicBoolean isSorted = new AtomicBoolean();
-    Cursor input =
-        open(
-            sort.input(),
-            new RowDemand(List.of(), sort.orderBy(), rowCount, () -> isSorted.set(true)));
-    if (isSorted.get()) {
+    AtomicInteger sortedKeyCount = new AtomicInteger();
+    RowDemand demand = new RowDemand(List.of(), sort.orderBy(), rowCount, sortedKeyCount::set);
+    Cursor input = open(sort.input(), demand);
+    if (sortedKeyCount.get() == sort.orderBy().size()) {
       return input;
     }
     int[] ids = evaluator.listUsedColumns(sort.input());
+    List<Object[]> rows =
+        sortRows(
+            sort, input, ids, sortedKeyCount.get() > 0 ? demand.getCandidateCount() : rowCount);
+    // A row beyond the candidates can be in the result only if it ties with the last of them.
+    if (sortedKeyCount.get() > 0
+        && rows.size() == demand.getCandidateCount()
+        && Ordering.createComparator(sort.orderBy().subList(0, sortedKeyCount.get()))
+                .compare(rows.get((int) rowCount - 1), rows.getLast())
+            == 0) {
+      rows = sortRows(sort, open(sort.input(), RowDemand.ALL), ids, rowCount);
+    }
+    return Cursor.of(rows.iterator(), row -> evaluator.restoreRow(row, ids));
+  }
+
+  /** Keeps at most twice the {@code rowCount} first rows. */
+  private List<Object[]> sortRows(Plan.Sort sort, Cursor input, int[] ids, long rowCount) {
     List<Expression> keys = sort.listExpressions();
     Comparator<Object[]> order = Ordering.createComparator(sort.orderBy());
     List<Object[]> rows = new ArrayList<>();
@@ -189,7 +227,7 @@ final class PlanExecutor {
       }
     }
     rows.sort(order);
-    return Cursor.of(rows.iterator(), row -> evaluator.restoreRow(row, ids));
+    return rows;
   }
 
   private Cursor openLimit(Plan.Limit plan, long demandedCount) {

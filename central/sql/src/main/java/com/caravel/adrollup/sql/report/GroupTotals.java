@@ -156,7 +156,7 @@ final class GroupTotals {
   }
 
   /** Each event's integer quotient is truncated, and its numeric one rounded unless it is exact. */
-  private static boolean isExactDivisor(@Nullable Object divisor) {
+  static boolean isExactDivisor(@Nullable Object divisor) {
     return divisor instanceof Double real
         ? real != 0
         : divisor instanceof BigDecimal number

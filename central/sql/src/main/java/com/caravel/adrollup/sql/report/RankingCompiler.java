@@ -1,18 +1,14 @@
 package com.caravel.adrollup.sql.report;
 
 import com.caravel.adrollup.model.Json;
-import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.QueryLimits;
 import com.caravel.adrollup.model.query.ReportQuery;
-import com.caravel.adrollup.sql.catalog.EventColumn;
-import com.caravel.adrollup.sql.function.Functions;
-import com.caravel.adrollup.sql.plan.AggregateCall;
 import com.caravel.adrollup.sql.plan.Expression;
 import com.caravel.adrollup.sql.plan.Frame;
 import com.caravel.adrollup.sql.plan.Ordering;
 import com.caravel.adrollup.sql.plan.Plan;
 import com.caravel.adrollup.sql.type.Numerics;
-import com.caravel.adrollup.sql.type.SqlType;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,7 +26,7 @@ final class RankingCompiler {
   private static final int MAX_BOUND_DIGITS = 60;
 
   private final Plan.Aggregate aggregate;
-  private final Plan.EventScan scan;
+  private final MetricCompiler metrics;
   private final Frame frame;
   private final Map<Expression, String> fieldsByKey;
 
@@ -41,12 +37,16 @@ final class RankingCompiler {
       Frame frame,
       Map<Expression, String> fieldsByKey) {
     this.aggregate = aggregate;
-    this.scan = scan;
+    metrics = new MetricCompiler(aggregate, scan, frame);
     this.frame = frame;
     this.fieldsByKey = fieldsByKey;
   }
 
-  void addRanking(ObjectNode request, RowDemand demand) {
+  /**
+   * Returns true if the report has only candidates for the demanded rows. If they do not suffice,
+   * the aggregate is read again.
+   */
+  boolean addRanking(ObjectNode request, RowDemand demand) {
     List<ObjectNode> having =
         demand.conditions().stream()
             .map(this::compileCondition)
@@ -57,24 +57,46 @@ final class RankingCompiler {
       request.putArray("having").addAll(having);
     }
     Map<String, Boolean> directions = new LinkedHashMap<>();
+    int keyCount = 0;
     for (Ordering ordering : demand.orderBy()) {
-      String field = findField(ordering.key());
-      if (field == null) {
-        return;
+      String equalField = findField(ordering.key());
+      String field = equalField != null ? equalField : metrics.findOrderingFormula(ordering.key());
+      if (field != null) {
+        directions.putIfAbsent(field, ordering.isDescending());
+        keyCount++;
       }
-      directions.putIfAbsent(field, ordering.isDescending());
+      // The report would order the rows that tie on this key by their sums, not by the next key.
+      if (equalField == null) {
+        break;
+      }
+    }
+    boolean hasAllKeys = keyCount == demand.orderBy().size();
+    long rowCount = hasAllKeys ? demand.rowCount() : demand.getCandidateCount();
+    boolean hasLimit =
+        having.size() == demand.conditions().size() && rowCount < ReportQuery.NO_LIMIT;
+    if (!hasAllKeys && (keyCount == 0 || !hasLimit)) {
+      return false;
     }
     directions.forEach(
         (field, isDescending) ->
             request
                 .withArrayProperty("order_by")
                 .addObject()
-                .put("field", field)
+                .put("field", MetricCompiler.isCompound(field) ? addFormula(request, field) : field)
                 .put("direction", isDescending ? "desc" : "asc"));
-    demand.sortAction().run();
-    if (having.size() == demand.conditions().size() && demand.rowCount() < ReportQuery.NO_LIMIT) {
-      request.put("limit", Math.max(1, (int) demand.rowCount()));
+    demand.sortListener().accept(keyCount);
+    if (hasLimit) {
+      request.put("limit", Math.max(1, (int) rowCount));
     }
+    return !hasAllKeys;
+  }
+
+  /** Defines a metric in {@code request}, and returns its name. */
+  private static String addFormula(ObjectNode request, String formula) {
+    ArrayNode definitions = request.withArrayProperty("metrics");
+    String name = "sql_sort_key_" + definitions.size();
+    definitions.addObject().put("name", name).put("formula", formula);
+    return name;
   }
 
   private @Nullable ObjectNode compileCondition(Expression condition) {
@@ -85,9 +107,13 @@ final class RankingCompiler {
     int boundIndex = call.getArgument(1).isConstant() ? 1 : 0;
     Expression sum = call.getArgument(1 - boundIndex);
     String metric =
-        sum.readsAny(aggregate.callIds()) && !sum.type().isFloat() ? findField(sum) : null;
+        sum.readsAny(aggregate.callIds()) && !sum.type().isFloat()
+            ? metrics.findEqualFormula(sum)
+            : null;
     Object bound =
-        metric != null && call.getArgument(boundIndex).isConstant()
+        metric != null
+                && !MetricCompiler.isCompound(metric)
+                && call.getArgument(boundIndex).isConstant()
             ? frame.evaluate(call.getArgument(boundIndex))
             : null;
     if (bound == null || Numerics.toDecimal(bound).toPlainString().length() > MAX_BOUND_DIGITS) {
@@ -105,42 +131,15 @@ final class RankingCompiler {
                     : TimeThresholds.mirrorOperator(call.function().name())));
   }
 
-  /**
-   * Returns the report's field that has the same values as {@code value}, or null. No sum is null.
-   */
+  /** Returns the report's key, metric or formula that has the values of {@code value}, or null. */
   private @Nullable String findField(Expression value) {
-    if (value instanceof Expression.Call call) {
-      boolean keepsValue =
-          call.hasName("coalesce")
-              || (call.hasName(Functions.CAST)
-                  && (call.type() == SqlType.NUMERIC || call.type() == SqlType.INT8));
-      return keepsValue
-              && call.getArgument(0).type().getCategory() == SqlType.Category.NUMBER
-              && !call.type().isFloat()
-          ? findField(call.getArgument(0))
-          : null;
+    if (value instanceof Expression.Call call && MetricCompiler.keepsValue(call)) {
+      return findField(call.getArgument(0));
     }
-    int id = value instanceof Expression.Column column ? column.id() : -1;
-    if (!aggregate.callIds().contains(id)) {
-      return aggregate.keyIds().contains(id)
-          ? fieldsByKey.get(aggregate.keys().get(aggregate.keyIds().indexOf(id)))
-          : null;
-    }
-    AggregateCall call = aggregate.calls().get(aggregate.callIds().indexOf(id));
-    if (call.isDistinct() || call.filter() != null) {
-      return null;
-    }
-    if (call.hasName("count")) {
-      return call.arguments().isEmpty()
-              || (call.arguments().getFirst() instanceof Expression.Constant constant
-                  && constant.value() != null)
-          ? Metric.EVENTS.getFieldName()
-          : null;
-    }
-    EventColumn column = call.hasName("sum") ? scan.findColumn(call.arguments().getFirst()) : null;
-    return column != null
-            && (column.kind() == EventColumn.Kind.AMOUNT || column.kind() == EventColumn.Kind.COUNT)
-        ? column.name()
-        : null;
+    int keyIndex =
+        value instanceof Expression.Column column ? aggregate.keyIds().indexOf(column.id()) : -1;
+    return keyIndex < 0
+        ? metrics.findEqualFormula(value)
+        : fieldsByKey.get(aggregate.keys().get(keyIndex));
   }
 }

@@ -23,8 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -160,11 +160,11 @@ public final class ReportCompiler {
             && fieldsByKey.values().containsAll(groups.getKeys())
             && (buckets.grain() == null
                 || fieldsByKey.containsValue(buckets.grain().getFieldName()));
-    Consumer<ObjectNode> ranking =
+    Predicate<ObjectNode> ranking =
         hasRowPerGroup && !fieldsByKey.isEmpty() && selection.residualConditions().isEmpty()
             ? request ->
                 new RankingCompiler(aggregate, scan, frame, fieldsByKey).addRanking(request, demand)
-            : _ -> {};
+            : _ -> false;
     frame.markColumnUsed(eventCountColumn.id());
     return new AggregateInput(
         scan,
@@ -178,7 +178,7 @@ public final class ReportCompiler {
   private Cursor openGroups(
       GroupScan groups,
       TimeUsage.Buckets buckets,
-      Consumer<ObjectNode> ranking,
+      Predicate<ObjectNode> ranking,
       boolean isOneReport) {
     EventSelection requested = reader.selectEvents(scan);
     EventSelection selection = requested.applyFloor(reader.getLimits().rollupFloorMs());
@@ -189,8 +189,9 @@ public final class ReportCompiler {
     Function<EventSelection, Cursor> opener =
         slice -> {
           ObjectNode request = groups.createRequest(slice, buckets);
-          ranking.accept(request);
-          return groups.readRows(reader.fetchReport(request, buckets.slices().size() == 1));
+          boolean mayReadAgain = ranking.test(request);
+          return groups.readRows(
+              reader.fetchReport(request, buckets.slices().size() == 1 && !mayReadAgain));
         };
     Cursor rows =
         !buckets.slices().equals(List.of(selection.range()))
@@ -226,12 +227,7 @@ public final class ReportCompiler {
         || !aggregate.keys().isEmpty()
         || !requested.residualConditions().isEmpty()
         || !aggregate.calls().stream()
-            .allMatch(
-                call ->
-                    call.hasName("min", "max")
-                        && call.filter() == null
-                        && call.arguments().getFirst() instanceof Expression.Column column
-                        && column.id() == scan.getId())) {
+            .allMatch(call -> AggregateSplitter.isTimeExtreme(call, scan))) {
       return null;
     }
     List<RowDemand> ends =
@@ -243,7 +239,7 @@ public final class ReportCompiler {
                         List.of(
                             new Ordering(call.arguments().getFirst(), call.hasName("max"), false)),
                         1,
-                        () -> {}))
+                        _ -> {}))
             .toList();
     return new AggregateInput(
         scan,
