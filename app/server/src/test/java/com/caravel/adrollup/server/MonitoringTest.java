@@ -1,7 +1,7 @@
 package com.caravel.adrollup.server;
 
+import static com.caravel.adrollup.server.RequiredPrograms.assumeInstalled;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -86,7 +86,7 @@ class MonitoringTest {
 
   @Test
   void promtoolAcceptsTheRulesAndDashboardQueries(@TempDir Path directory) throws Exception {
-    assumeTrue(
+    assumeInstalled(
         new ProcessBuilder("sh", "-c", "command -v promtool").start().waitFor() == 0,
         "promtool is not installed");
     runPromtool("check", "config", "--syntax-only", "prometheus.yaml");

@@ -1,6 +1,6 @@
 package com.caravel.adrollup.server.sql;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static com.caravel.adrollup.server.RequiredPrograms.assumeInstalled;
 
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.schema.Schema;
@@ -30,7 +30,7 @@ final class PostgresServer implements AutoCloseable {
   private final int port = TestCluster.findFreePorts(1).iterator().next();
 
   PostgresServer() throws Exception {
-    assumeTrue(Files.isDirectory(INSTALLATIONS), "PostgreSQL's server is not installed");
+    assumeInstalled(Files.isDirectory(INSTALLATIONS), "PostgreSQL's server is not installed");
     try (Stream<Path> versions = Files.list(INSTALLATIONS)) {
       programDirectory =
           versions
@@ -39,7 +39,7 @@ final class PostgresServer implements AutoCloseable {
               .max(Comparator.naturalOrder())
               .orElse(null);
     }
-    assumeTrue(programDirectory != null, "PostgreSQL's server is not installed");
+    assumeInstalled(programDirectory != null, "PostgreSQL's server is not installed");
     dataDirectory = Files.createTempDirectory("postgres");
     if (IS_ROOT) {
       Files.setOwner(

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.server.sql;
 
+import static com.caravel.adrollup.server.RequiredPrograms.assumeInstalled;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Runs the clients and the server of PostgreSQL. A test is skipped if its program is missing. */
+/** Runs the clients and the server of PostgreSQL. */
 final class Programs {
   private Programs() {}
 
@@ -37,12 +37,10 @@ final class Programs {
   }
 
   static void assumeSuccess(Map<String, String> environment, String... command) {
-    boolean isInstalled = true;
     try {
       runCommand(environment, List.of(command));
-    } catch (Exception | AssertionError _) {
-      isInstalled = false;
+    } catch (Exception | AssertionError e) {
+      assumeInstalled(false, "'%s' fails: %s".formatted(String.join(" ", command), e.getMessage()));
     }
-    assumeTrue(isInstalled, "This command fails: " + String.join(" ", command));
   }
 }
