@@ -2,6 +2,7 @@ package com.caravel.adrollup.cli.demo;
 
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.workload.Catalog;
@@ -10,6 +11,7 @@ import com.caravel.adrollup.workload.EventGenerator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -21,9 +23,11 @@ final class DemoTraffic implements AutoCloseable {
   private static final int HISTORY_BATCH_SIZE = 5_000;
   private static final int LIVE_BATCH_SIZE = 1;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
   private final Catalog catalog;
   private final List<ApiClient> siteClients = new ArrayList<>();
+  private final BitSet failingSites = new BitSet();
 
   DemoTraffic(Catalog catalog, ClusterFile cluster) throws IOException {
     this.catalog = catalog;
@@ -34,7 +38,7 @@ final class DemoTraffic implements AutoCloseable {
               cluster.createConnection(
                   node -> Objects.equals(node.site(), site), cluster.tokens().backfill()),
               TIMEOUT,
-              TIMEOUT));
+              Duration.ZERO));
     }
   }
 
@@ -78,12 +82,34 @@ final class DemoTraffic implements AutoCloseable {
     siteClients.forEach(ApiClient::close);
   }
 
+  /**
+   * Tries the sites in turn, as a sender should, so that stopping or starving one does not end the
+   * demo. Fails once all of them have failed for {@link #TIMEOUT}.
+   */
   private void sendBatch(DeliveryPlan plan, long index) throws IOException, InterruptedException {
-    siteClients
-        .get(plan.getSiteIndex(index) % siteClients.size())
-        .sendRequest(
-            ApiRequest.of("POST", "/v1/events")
-                .withBody("application/x-ndjson", plan.toNdjson(index))
-                .asIdempotent());
+    ApiRequest request =
+        ApiRequest.of("POST", "/v1/events")
+            .withBody("application/x-ndjson", plan.toNdjson(index))
+            .asIdempotent();
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    for (int attempt = 0; ; attempt++) {
+      int siteIndex = (plan.getSiteIndex(index) + attempt) % siteClients.size();
+      try {
+        siteClients.get(siteIndex).sendRequest(request);
+        failingSites.clear(siteIndex);
+        return;
+      } catch (IOException e) {
+        boolean isLastSite = (attempt + 1) % siteClients.size() == 0;
+        if ((e instanceof ApiException error && !error.isRetryable())
+            || (isLastSite && System.nanoTime() - deadlineNanos > 0)) {
+          throw e;
+        }
+        if (!failingSites.get(siteIndex)) {
+          failingSites.set(siteIndex);
+          System.err.println("A site takes no events, so they are sent again: " + e.getMessage());
+        }
+        Thread.sleep(isLastSite ? RETRY_INTERVAL : Duration.ZERO);
+      }
+    }
   }
 }
