@@ -45,14 +45,15 @@ public final class FieldSampler implements EventSink {
   private static final Pattern INVALID_FIELD = Pattern.compile(FIELD_PREFIX + "(\\d+) (.*)");
 
   /**
-   * What the first recordCount records have.
+   * What the first records have.
    *
+   * @param validCount the number of those that a load would accept with the declarations
    * @param valueCountsByField by input name, how often each value occurs
    * @param problemsByField why a field is left out
    * @param firstError that of the first record that stays invalid, or null
    */
   public record Sample(
-      long recordCount,
+      long validCount,
       Map<String, Map<String, Integer>> valueCountsByField,
       List<String> typeNames,
       Map<String, String> problemsByField,
@@ -65,6 +66,7 @@ public final class FieldSampler implements EventSink {
   private List<String> sampledNames = List.of();
   private @Nullable LineError firstError;
   private long recordCount;
+  private long validCount;
   private boolean hasDiscovery;
 
   private FieldSampler(long maxRecordCount) {
@@ -89,7 +91,7 @@ public final class FieldSampler implements EventSink {
       }
     } while (sampler.hasDiscovery);
     return new Sample(
-        sampler.recordCount,
+        sampler.validCount,
         sampler.valueCountsByField,
         List.copyOf(sampler.typeNames),
         sampler.problemsByField,
@@ -118,6 +120,7 @@ public final class FieldSampler implements EventSink {
         counts.merge(event.getString(fields.get(index)), 1, Integer::sum);
       }
     }
+    validCount++;
     countRecord();
   }
 
@@ -150,6 +153,7 @@ public final class FieldSampler implements EventSink {
   private ReadOptions startPass(ReadOptions base) {
     hasDiscovery = false;
     recordCount = 0;
+    validCount = 0;
     firstError = null;
     valueCountsByField.values().forEach(Map::clear);
     sampledNames = List.copyOf(valueCountsByField.keySet());

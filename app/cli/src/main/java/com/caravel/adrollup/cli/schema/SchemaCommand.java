@@ -9,6 +9,8 @@ import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.control.TopologyRules;
 import com.caravel.adrollup.control.change.DeclareFields;
 import com.caravel.adrollup.ingest.FieldSampler;
+import com.caravel.adrollup.ingest.LineError;
+import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.schema.DeclaredField;
 import com.caravel.adrollup.model.schema.FieldState;
 import com.caravel.adrollup.model.schema.Schema;
@@ -114,8 +116,22 @@ public final class SchemaCommand {
       throw new IllegalArgumentException(
           path + " is not a regular file, which infer reads several times");
     }
-    FieldSampler.Sample sample =
-        FieldSampler.sampleFile(input.createReader(Schema.BUILT_IN), path, MAX_SAMPLE_RECORD_COUNT);
+    FieldSampler.Sample sample;
+    try {
+      sample =
+          FieldSampler.sampleFile(
+              input.createReader(Schema.BUILT_IN), path, MAX_SAMPLE_RECORD_COUNT);
+    } catch (ServiceException e) {
+      throw new IOException(path + ": " + InputOptions.nameOptions(e.getDetail()), e);
+    }
+    if (sample.validCount() == 0) {
+      LineError error = sample.firstError();
+      throw new IOException(
+          error == null
+              ? path + " has no records"
+              : "%s has no valid record. Line %d: %s. Pass the options with which 'load' reads it, such as --map and --default."
+                  .formatted(path, error.line(), InputOptions.nameOptions(error.detail())));
+    }
     command
         .commandLine()
         .getOut()

@@ -70,7 +70,21 @@ class SchemaInferenceTest {
     assertThat(notes.toString()).contains("line 3: event_time");
   }
 
+  @Test
+  void failsWithoutAValidRecord() throws IOException {
+    assertThat(runInfer("events.ndjson", "{'id': 'a', 'deal': 'd'}\n", 1)).isEmpty();
+    assertThat(notes.toString()).contains("no valid record. Line 1: ", "--map");
+    assertThat(runInfer("empty.ndjson", "", 1)).isEmpty();
+    assertThat(runInfer("events.csv", "a,b\n1,2\n", 1)).isEmpty();
+    assertThat(notes.toString()).contains("has no records", "state --columns");
+  }
+
   private JsonNode inferSchema(String fileName, String content) throws IOException {
+    return parseJson(runInfer(fileName, content, 0));
+  }
+
+  private String runInfer(String fileName, String content, int expectedExitCode)
+      throws IOException {
     Path file = Files.writeString(directory.resolve(fileName), content.replace('\'', '"'));
     StringWriter output = new StringWriter();
     int exitCode =
@@ -78,7 +92,7 @@ class SchemaInferenceTest {
             .setOut(new PrintWriter(output, true))
             .setErr(new PrintWriter(notes, true))
             .execute("infer", file.toString());
-    assertThat(exitCode).as("%s", notes).isZero();
-    return parseJson(output.toString());
+    assertThat(exitCode).as("%s", notes).isEqualTo(expectedExitCode);
+    return output.toString();
   }
 }
