@@ -12,13 +12,15 @@ public final class ApiException extends IOException {
   private final int status;
   private final String code;
   private final String detail;
+  private final String hint;
   private final Duration retryAfter;
 
-  private ApiException(int status, String code, String detail, Duration retryAfter) {
+  private ApiException(int status, String code, String detail, String hint, Duration retryAfter) {
     super("%s (HTTP %d, %s)".formatted(detail, status, code));
     this.status = status;
     this.code = code;
     this.detail = detail;
+    this.hint = hint;
     this.retryAfter = retryAfter;
   }
 
@@ -41,6 +43,7 @@ public final class ApiException extends IOException {
         response.getStatus(),
         problem.path("code").asText("unexpected_response"),
         problem.path("detail").asText("The response is not one of the adrollup API"),
+        problem.path("hint").asText(),
         Duration.ofSeconds(retryAfterSeconds));
   }
 
@@ -55,6 +58,11 @@ public final class ApiException extends IOException {
 
   public String getDetail() {
     return detail;
+  }
+
+  /** Returns the advice that an SQL error has, or the empty string. */
+  public String getHint() {
+    return hint;
   }
 
   /** Returns the Retry-After header, or zero. */

@@ -30,6 +30,11 @@ public final class ApiResponse {
     return headers;
   }
 
+  /** Returns the body without copying it. */
+  public byte[] getBody() {
+    return body;
+  }
+
   public String getText() {
     return new String(body, UTF_8);
   }

@@ -7,10 +7,7 @@ import com.caravel.adrollup.cli.query.SelectionOptions;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.report.ReportClient;
 import com.caravel.adrollup.client.report.ReportCompleteness;
-import com.caravel.adrollup.model.Json;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -129,30 +126,20 @@ public final class RawCommand implements Callable<Integer> {
     String lastStatus = "";
     RawPages pages = new RawPages(client, listName, request);
     do {
-      JsonNode page = pages.fetchNextPage(remainingCount);
-      if (!page.at("/completeness/status").asText().equals(lastStatus)) {
-        lastStatus = page.at("/completeness/status").asText();
-        ReportPrinter.printCompleteness(page.path("completeness"), errorOutput);
+      RawPages.LinePage page = pages.fetchNextLines(remainingCount);
+      if (!page.completeness().path("status").asText().equals(lastStatus)) {
+        lastStatus = page.completeness().path("status").asText();
+        ReportPrinter.printCompleteness(page.completeness(), errorOutput);
         partial.checkStatus(lastStatus);
       }
-      printItems(page.path(listName));
-      remainingCount -= page.path(listName).size();
-
+      page.lines().writeTo(System.out);
+      if (System.out.checkError()) {
+        throw new IOException("Cannot write the whole list to standard output");
+      }
+      remainingCount -= page.itemCount();
     } while (remainingCount > 0 && pages.hasNextPage());
     if (pages.hasNextPage()) {
       errorOutput.println("The list is truncated by the limit.");
-    }
-  }
-
-  private static void printItems(JsonNode items) throws IOException {
-    ByteArrayOutputStream lines = new ByteArrayOutputStream();
-    for (JsonNode item : items) {
-      lines.writeBytes(Json.toBytes(item));
-      lines.write('\n');
-    }
-    lines.writeTo(System.out);
-    if (System.out.checkError()) {
-      throw new IOException("Cannot write the whole list to standard output");
     }
   }
 }

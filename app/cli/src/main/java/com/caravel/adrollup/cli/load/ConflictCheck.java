@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Reports the rows of a finished load that lost to differing stored copies or to corrections. It
@@ -24,6 +25,7 @@ final class ConflictCheck {
   private static final int MAX_PRINTED_ROW_COUNT = 10;
   private static final int MAX_REVISED_EVENT_COUNT = 500_000;
   private static final int LOOKUP_ROW_COUNT = 50_000;
+  private static final int MIN_ANNOUNCED_ROW_COUNT = 1_000_000;
 
   private record Row(String location, Event event) {}
 
@@ -53,18 +55,28 @@ final class ConflictCheck {
           "warning: Events in the input's time range have differing copies or corrections, so rows may have lost to them. 'adrollup raw revisions' lists them, and --replace overwrites them.");
       return;
     }
+    if (rowCount >= MIN_ANNOUNCED_ROW_COUNT) {
+      errorOutput.println(
+          "The rows are saved. Events in their time range have differing copies or corrections, so the input is read again to compare them.");
+    }
+    // Building an event takes several times as long as reading its row.
+    Set<Long> revisedTimesMs =
+        revised == null
+            ? null
+            : revised.stream().map(EventIdentity::eventTimeMs).collect(Collectors.toSet());
     try {
       for (Path file : inputs.getFiles()) {
         inputs.readFile(
             file,
             new RowSink(
-                EventRules.UNRESTRICTED,
-                (line, event) -> {
-                  if (revised == null || revised.contains(event.getIdentity())) {
-                    addRow(new Row(file + ":" + line, event));
-                  }
-                },
-                (_, _) -> {}));
+                    EventRules.UNRESTRICTED,
+                    (line, event) -> {
+                      if (revised == null || revised.contains(event.getIdentity())) {
+                        addRow(new Row(file + ":" + line, event));
+                      }
+                    },
+                    (_, _) -> {})
+                .selectTimes(timeMs -> revisedTimesMs == null || revisedTimesMs.contains(timeMs)));
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();

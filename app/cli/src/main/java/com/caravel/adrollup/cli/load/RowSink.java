@@ -1,5 +1,6 @@
 package com.caravel.adrollup.cli.load;
 
+import com.caravel.adrollup.ingest.EventField;
 import com.caravel.adrollup.ingest.EventRecord;
 import com.caravel.adrollup.ingest.EventRules;
 import com.caravel.adrollup.ingest.EventSink;
@@ -11,6 +12,7 @@ import com.caravel.adrollup.model.schema.FieldState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -26,6 +28,7 @@ final class RowSink implements EventSink {
   private final Visitor visitor;
   private final BiConsumer<LineError, Supplier<String>> rejectionListener;
   private final EventBatchBuilder builder = new EventBatchBuilder();
+  private LongPredicate timeFilter = _ -> true;
 
   RowSink(
       EventRules rules,
@@ -36,8 +39,17 @@ final class RowSink implements EventSink {
     this.rejectionListener = rejectionListener;
   }
 
+  /** Makes this sink skip the rows whose event time, in epoch milliseconds, fails timeFilter. */
+  RowSink selectTimes(LongPredicate timeFilter) {
+    this.timeFilter = timeFilter;
+    return this;
+  }
+
   @Override
   public void acceptEvent(long line, EventRecord row) {
+    if (!timeFilter.test(row.getLong(EventField.EVENT_TIME))) {
+      return;
+    }
     builder.clear();
     row.appendTo(builder);
     Event event = builder.build().getEvent(0);

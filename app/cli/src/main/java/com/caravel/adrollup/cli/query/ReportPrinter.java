@@ -81,6 +81,10 @@ public final class ReportPrinter {
     ArrayNode flatRows = Json.MAPPER.createArrayNode();
     rows.forEach(
         row -> {
+          if (!row.has("previous")) {
+            flatRows.add(row);
+            return;
+          }
           ObjectNode flatRow = flatRows.addObject().setAll((ObjectNode) row);
           flatRow.remove("previous");
           row.path("previous")

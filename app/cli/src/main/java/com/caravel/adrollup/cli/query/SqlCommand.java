@@ -2,6 +2,7 @@ package com.caravel.adrollup.cli.query;
 
 import com.caravel.adrollup.cli.connection.ConnectionOptions;
 import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.model.Json;
 import com.fasterxml.jackson.core.JsonParser;
@@ -10,8 +11,10 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.POJONode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -19,9 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,6 +46,8 @@ public final class SqlCommand implements Callable<Integer> {
           .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  private static final int BUFFER_CHARS = 1 << 16;
 
   private enum Format {
     TABLE,
@@ -73,6 +76,12 @@ public final class SqlCommand implements Callable<Integer> {
   private boolean allowsPartial;
 
   @Option(
+      names = "--min-watermark",
+      paramLabel = "POSITION",
+      description = "Wait briefly for the events up to a log position, such as 'load' prints.")
+  private @Nullable String minWatermark;
+
+  @Option(
       names = "--format",
       paramLabel = "table|json|csv",
       description = "Default: table. With table and csv, completeness goes to standard error.")
@@ -90,6 +99,9 @@ public final class SqlCommand implements Callable<Integer> {
                     : statement)
             .put("time_zone", timeZone)
             .put("allow_partial", allowsPartial);
+    if (minWatermark != null) {
+      body.put("min_watermark", minWatermark);
+    }
     try (ApiClient client = connection.createCentralClient();
         InputStream answer =
             client
@@ -101,6 +113,16 @@ public final class SqlCommand implements Callable<Integer> {
       } else {
         printAnswer(READER.createParser(answer), command.commandLine().getOut());
       }
+    } catch (ApiException e) {
+      if (e.getHint().isEmpty()) {
+        throw e;
+      }
+      throw new IOException(
+          "%s%nHint: %s"
+              .formatted(
+                  e.getMessage(),
+                  e.getHint().replace("SET adrollup.allow_partial = on", "pass --allow-partial")),
+          e);
     }
     return CommandLine.ExitCode.OK;
   }
@@ -114,29 +136,11 @@ public final class SqlCommand implements Callable<Integer> {
       names.add(
           format == Format.TABLE && names.contains(name) ? name + "_" + (names.size() + 1) : name);
     }
-    if (format == Format.CSV) {
-      printCsvLine(names.stream().map(Json.MAPPER.getNodeFactory()::textNode), output);
-    }
-    ArrayNode table = Json.MAPPER.createArrayNode();
     skipToField(parser, "rows");
-    while (parser.nextToken() == JsonToken.START_ARRAY) {
-      JsonNode row = READER.readTree(parser);
-      if (format == Format.CSV) {
-        printCsvLine(row.valueStream(), output);
-      } else {
-        ObjectNode cells = table.addObject();
-        IntStream.range(0, names.size())
-            .forEach(
-                index ->
-                    cells.set(
-                        names.get(index),
-                        row.get(index).isContainerNode()
-                            ? cells.textNode(row.get(index).toString())
-                            : row.get(index)));
-      }
-    }
-    if (format == Format.TABLE) {
-      TextTable.printRows(table, output);
+    if (format == Format.CSV) {
+      printCsv(names, parser, output);
+    } else {
+      printTable(names, parser, output);
     }
     output.flush();
     skipToField(parser, "notices");
@@ -164,28 +168,68 @@ public final class SqlCommand implements Callable<Integer> {
     parser.nextToken();
   }
 
+  private static void printTable(List<String> names, JsonParser parser, PrintWriter output)
+      throws IOException {
+    TextTable table = new TextTable(names);
+    JsonNode[] cells = new JsonNode[names.size()];
+    while (parser.nextToken() == JsonToken.START_ARRAY) {
+      for (int column = 0; parser.nextToken() != JsonToken.END_ARRAY; column++) {
+        boolean isNumber = parser.currentToken().isNumeric();
+        String text = readCell(parser);
+        // A number keeps the digits that the statement gave it.
+        cells[column] =
+            text == null
+                ? NullNode.getInstance()
+                : isNumber ? new POJONode(text) : new TextNode(text);
+      }
+      table.addRow(column -> cells[column]);
+    }
+    table.printLines(output);
+  }
+
+  private static void printCsv(List<String> names, JsonParser parser, PrintWriter output)
+      throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (int column = 0; column < names.size(); column++) {
+      appendCsvField(column, names.get(column), text);
+    }
+    text.append('\n');
+    while (parser.nextToken() == JsonToken.START_ARRAY) {
+      for (int column = 0; parser.nextToken() != JsonToken.END_ARRAY; column++) {
+        appendCsvField(column, readCell(parser), text);
+      }
+      text.append('\n');
+      if (text.length() >= BUFFER_CHARS) {
+        output.append(text);
+        text.setLength(0);
+      }
+    }
+    output.append(text);
+  }
+
+  /** Returns the text of the parser's current value, with an array as JSON, or null. */
+  private static @Nullable String readCell(JsonParser parser) throws IOException {
+    return switch (parser.currentToken()) {
+      case VALUE_NULL -> null;
+      case VALUE_NUMBER_FLOAT -> parser.getDecimalValue().toPlainString();
+      case START_ARRAY -> READER.<JsonNode>readTree(parser).toString();
+      default -> parser.getText();
+    };
+  }
+
   /** A null is an empty field, and an empty string a quoted one. */
-  private static void printCsvLine(Stream<? extends JsonNode> values, PrintWriter output) {
-    output
-        .append(
-            values
-                .map(
-                    value -> {
-                      String text =
-                          value.isContainerNode()
-                              ? value.toString()
-                              : value.isBigDecimal()
-                                  ? value.decimalValue().toPlainString()
-                                  : value.asText();
-                      boolean needsQuotes =
-                          text.isEmpty()
-                              || text.chars()
-                                  .anyMatch(character -> ",\"\r\n".indexOf(character) >= 0);
-                      return value.isNull()
-                          ? ""
-                          : needsQuotes ? '"' + text.replace("\"", "\"\"") + '"' : text;
-                    })
-                .collect(Collectors.joining(",")))
-        .append('\n');
+  private static void appendCsvField(int column, @Nullable String value, StringBuilder text) {
+    if (column > 0) {
+      text.append(',');
+    }
+    if (value == null) {
+      return;
+    }
+    boolean needsQuotes = value.isEmpty();
+    for (int index = 0; index < value.length(); index++) {
+      char character = value.charAt(index);
+      needsQuotes |= character == ',' || character == '"' || character == '\r' || character == '\n';
+    }
+    text.append(needsQuotes ? '"' + value.replace("\"", "\"\"") + '"' : value);
   }
 }

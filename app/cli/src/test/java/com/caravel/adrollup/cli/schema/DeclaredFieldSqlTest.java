@@ -55,6 +55,16 @@ class DeclaredFieldSqlTest {
                   wait
                       + "SELECT type, view_time_ms, viewables, viewables FROM events WHERE line_item > 3"))
           .containsIgnoringWhitespaces("type view_time_ms viewables viewables_4 viewable 900 1 1");
+      assertThat(
+              runSql(
+                  cluster,
+                  0,
+                  "table",
+                  "SELECT 0.000012 AS rate, ARRAY[1, 2] AS ids, NULL AS other, 1e20 AS large"))
+          .isEqualTo(
+              "    rate  ids    other                  large\n0.000012  [1,2]      -  100000000000000000000\n");
+      assertThat(runSql(cluster, 1, "table", "SELECT margin_micros FROM events"))
+          .contains("column \"margin_micros\" does not exist", "Hint: ", "formulas");
     }
   }
 
