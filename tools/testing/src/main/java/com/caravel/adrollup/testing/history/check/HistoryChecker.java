@@ -12,10 +12,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,13 +36,14 @@ public final class HistoryChecker {
   private final OperationChecker operations = new OperationChecker(findings);
   private final OutageChecker zoneOutages = new OutageChecker(findings);
   private final WatermarkIndex watermarks = new WatermarkIndex();
-  private final Map<Integer, RowChecker.CachedBounds> boundsByBlockId = new ConcurrentHashMap<>();
+  private final RowChecker.BoundsCache boundsCache;
   private final Set<Long> columnarWriteIds = new HashSet<>();
   private HistoryEntry.@Nullable Header header;
   private List<String> finalReplicas = List.of();
 
   private HistoryChecker(WriteIndex writes) {
     this.writes = writes;
+    this.boundsCache = new RowChecker.BoundsCache(writes);
     this.recounts = new Recounts(writes);
     this.finalState = new FinalStateChecker(writes, recounts, findings);
     this.statements = new StatementChecker(recounts, findings);
@@ -168,7 +167,7 @@ public final class HistoryChecker {
     boolean isFinalRanking = read.isolated() && read.query().ranking() != null;
     if (read.query().grouping().equals(Grouping.CREATIVE) && !isFinalRanking) {
       new RowChecker(answer, watermarks.findWatermarksAtRequest(read), findings)
-          .checkRows(writes, boundsByBlockId);
+          .checkRows(boundsCache);
     } else if (!read.isolated()) {
       finalState.checkConstantAnswer(answer);
     }

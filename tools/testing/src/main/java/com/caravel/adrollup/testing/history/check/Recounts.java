@@ -7,9 +7,6 @@ import com.caravel.adrollup.testing.history.record.Variant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Computes and caches the rows that reports have once everything that was sent is saved. */
 final class Recounts {
@@ -34,26 +31,33 @@ final class Recounts {
   }
 
   private static Map<String, Sums> recountEvents(Selection selection) {
-    int declaredMetricCount = selection.grouping.declaredFields().listMetrics().size();
     Map<Grouping.Key, Sums> sumsByKey =
         selection.slices.parallelStream()
-            .flatMap(slice -> listCountedEvents(slice, selection.grouping, declaredMetricCount))
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Sums::plus));
+            .collect(
+                HashMap::new,
+                (sums, slice) -> addCountedEvents(slice, selection.grouping, sums),
+                (sums, other) -> other.forEach((key, row) -> sums.merge(key, row, Sums::plus)));
     Map<String, Sums> rows = new HashMap<>();
     sumsByKey.forEach((key, sums) -> rows.put(selection.grouping.formatKey(key), sums));
     return rows;
   }
 
-  private static Stream<Map.Entry<Grouping.Key, Sums>> listCountedEvents(
-      SliceHistory slice, Grouping grouping, int declaredMetricCount) {
+  private static void addCountedEvents(
+      SliceHistory slice, Grouping grouping, Map<Grouping.Key, Sums> sumsByKey) {
     Block block = slice.block;
     Variant winner = slice.getWinner();
-    return IntStream.range(0, winner == Variant.VOID ? 0 : block.sliceSize())
-        .map(offset -> slice.index * block.sliceSize() + offset)
-        .mapToObj(
-            index ->
-                Map.entry(
-                    grouping.getKey(block, index, winner),
-                    Sums.ofEvent(block, index, winner, declaredMetricCount)));
+    int firstIndex = slice.index * block.sliceSize();
+    if (winner == Variant.ORIGINAL && grouping.isConstantInSlice()) {
+      sumsByKey.merge(
+          grouping.getKey(block, firstIndex, winner), slice.getOriginalSums(), Sums::plus);
+    } else if (winner != Variant.VOID) {
+      int declaredMetricCount = grouping.declaredFields().listMetrics().size();
+      for (int index = firstIndex; index < firstIndex + block.sliceSize(); index++) {
+        sumsByKey.merge(
+            grouping.getKey(block, index, winner),
+            Sums.ofEvent(block, index, winner, declaredMetricCount),
+            Sums::plus);
+      }
+    }
   }
 }

@@ -42,16 +42,68 @@ final class RowChecker {
   }
 
   /**
-   * A block's last limits that depended only on how many of its attempts had been sent. They hold
-   * for most answers, each of which can select every block.
+   * A block's last limits that depended only on which of its attempts had been sent. They hold for
+   * most answers, each of which can select every block.
    */
-  static final class CachedBounds {
-    private final List<SliceHistory.Attempt> attempts;
-    private int sentCount;
-    private Bounds bounds = new Bounds();
+  private static final class CachedBounds {
+    final List<SliceHistory> slices;
+    final String key;
+    final long minEventTimeMs;
+    final long maxEventTimeMs;
+    final List<SliceHistory.Attempt> attempts;
+    Bounds bounds = new Bounds();
+    @Nullable Sums exactRow;
+
+    // The limits hold for answers in [fromMs, toMs) whose watermarks all exceed minWatermarkMs.
+    long fromMs;
+    long toMs;
+    long minWatermarkMs;
 
     CachedBounds(List<SliceHistory> slices) {
+      this.slices = slices;
+      key = Integer.toString(slices.getFirst().block.id());
+      minEventTimeMs = slices.getLast().getTimeMs();
+      maxEventTimeMs = slices.getFirst().getTimeMs();
       attempts = slices.stream().flatMap(SliceHistory::listAttempts).distinct().toList();
+    }
+
+    /** Sets the range of answers for which the same attempts are sent as at answerTimeMs. */
+    void setRange(long answerTimeMs) {
+      fromMs = Long.MIN_VALUE;
+      toMs = Long.MAX_VALUE;
+      minWatermarkMs = Long.MIN_VALUE;
+      for (SliceHistory.Attempt attempt : attempts) {
+        if (attempt.getEarliestSentTimeMs() > answerTimeMs) {
+          toMs = Math.min(toMs, attempt.getEarliestSentTimeMs());
+        } else {
+          fromMs = Math.max(fromMs, attempt.getEarliestSentTimeMs());
+          if (attempt.acknowledgedTimeMs != Long.MAX_VALUE) {
+            minWatermarkMs =
+                Math.max(minWatermarkMs, attempt.acknowledgedTimeMs + attempt.maxClockOffsetMs);
+          }
+        }
+      }
+    }
+  }
+
+  /** The cached limits of all blocks of a history. */
+  static final class BoundsCache {
+    private final WriteIndex writes;
+    private final Map<Integer, CachedBounds> byBlockId = new HashMap<>();
+    private final List<CachedBounds> allBlocks;
+
+    BoundsCache(WriteIndex writes) {
+      this.writes = writes;
+      allBlocks = writes.getBlocks().stream().map(CachedBounds::new).toList();
+      allBlocks.forEach(cache -> byBlockId.put(cache.slices.getFirst().block.id(), cache));
+    }
+
+    private List<CachedBounds> selectBlocks(Query query) {
+      return query.campaigns().isEmpty() && query.advertiser() == null
+          ? allBlocks
+          : writes.selectBlocks(query).stream()
+              .map(slices -> Objects.requireNonNull(byBlockId.get(slices.getFirst().block.id())))
+              .toList();
     }
   }
 
@@ -60,24 +112,25 @@ final class RowChecker {
   private final Answer answer;
   private final Map<String, Long> watermarksAtRequest;
   private final Findings findings;
+  private final long oldestWatermarkMs;
   private final @Nullable RankingChecker ranking;
 
   RowChecker(Answer answer, Map<String, Long> watermarksAtRequest, Findings findings) {
     this.watermarksAtRequest = watermarksAtRequest;
     this.answer = answer;
     this.findings = findings;
+    this.oldestWatermarkMs = answer.watermarks().values().stream().min(Long::compare).orElse(0L);
     Ranking requested = answer.read().query().ranking();
     this.ranking = requested == null ? null : new RankingChecker(answer, requested, findings);
   }
 
-  /** Checks the answer. cacheByBlockId must be thread-safe. */
-  void checkRows(WriteIndex writes, Map<Integer, CachedBounds> cacheByBlockId) {
+  void checkRows(BoundsCache cache) {
     Query query = answer.read().query();
     Map<String, Sums> remainingRows = new HashMap<>(answer.rows());
     Map<String, Sums> omittedRows = new HashMap<>();
     List<BlockRow> blockRows =
-        writes.selectBlocks(query).parallelStream()
-            .map(slices -> createBlockRow(slices, cacheByBlockId))
+        cache.selectBlocks(query).parallelStream()
+            .map(this::createBlockRow)
             .filter(Objects::nonNull)
             .toList();
     for (BlockRow blockRow : blockRows) {
@@ -102,45 +155,50 @@ final class RowChecker {
   }
 
   /** Returns null if a top-N report omits the block's row, and that is no violation. */
-  private @Nullable BlockRow createBlockRow(
-      List<SliceHistory> slices, Map<Integer, CachedBounds> cacheByBlockId) {
-    int blockId = slices.getFirst().block.id();
-    String key = Integer.toString(blockId);
-    Bounds bounds =
-        findBounds(slices, cacheByBlockId.computeIfAbsent(blockId, _ -> new CachedBounds(slices)));
-    if (ranking != null && !answer.rows().containsKey(key)) {
-      Sums exactRow = bounds.findExactRow();
-      if (exactRow == null
-          || exactRow.getEventCount() == 0
-          || !ranking.ranksBeforeEnd(Map.entry(key, exactRow))) {
+  private @Nullable BlockRow createBlockRow(CachedBounds cache) {
+    boolean isCached = updateCache(cache);
+    Bounds bounds = isCached ? cache.bounds : computeBounds(cache.slices, this::isRequired);
+    if (ranking != null) {
+      Sums exactRow = isCached ? cache.exactRow : bounds.findExactRow();
+      boolean mustBeListed =
+          exactRow != null
+              && exactRow.getEventCount() > 0
+              && ranking.ranksBeforeEnd(Map.entry(cache.key, exactRow));
+      if (!mustBeListed && !answer.rows().containsKey(cache.key)) {
         return null;
       }
     }
-    return new BlockRow(key, slices, bounds);
+    return new BlockRow(cache.key, cache.slices, bounds);
   }
 
-  private Bounds findBounds(List<SliceHistory> slices, CachedBounds cache) {
-    Predicate<SliceHistory.Attempt> isRequired =
-        attempt -> answer.coversAttempt(attempt) || isInPosition(attempt);
+  /** Returns whether cache has the answer's limits afterwards. */
+  private boolean updateCache(CachedBounds cache) {
     Query query = answer.read().query();
-    boolean isCacheable =
-        query.selectsTime(slices.getFirst().getTimeMs())
-            && query.selectsTime(slices.getLast().getTimeMs());
-    int sentCount = 0;
+    long answerTimeMs = answer.read().response().timeMs();
+    if (!query.selectsTime(cache.minEventTimeMs) || !query.selectsTime(cache.maxEventTimeMs)) {
+      return false;
+    }
+    boolean isInRange = cache.fromMs <= answerTimeMs && answerTimeMs < cache.toMs;
+    if (isInRange && cache.minWatermarkMs < oldestWatermarkMs) {
+      return true;
+    }
     for (SliceHistory.Attempt attempt : cache.attempts) {
-      boolean isSent = attempt.mayBeSentBy(answer.read().response().timeMs());
       boolean isAcknowledged = attempt.acknowledgedTimeMs != Long.MAX_VALUE;
-      sentCount += isSent ? 1 : 0;
-      isCacheable &= isRequired.test(attempt) == (isSent && isAcknowledged);
+      if (isRequired(attempt)
+          != (attempt.getEarliestSentTimeMs() <= answerTimeMs && isAcknowledged)) {
+        return false;
+      }
     }
-    if (!isCacheable) {
-      return computeBounds(slices, isRequired);
+    if (!isInRange) {
+      cache.setRange(answerTimeMs);
+      cache.bounds = computeBounds(cache.slices, this::isRequired);
+      cache.exactRow = cache.bounds.findExactRow();
     }
-    if (cache.sentCount != sentCount) {
-      cache.sentCount = sentCount;
-      cache.bounds = computeBounds(slices, isRequired);
-    }
-    return cache.bounds;
+    return true;
+  }
+
+  private boolean isRequired(SliceHistory.Attempt attempt) {
+    return answer.coversAttempt(attempt) || isInPosition(attempt);
   }
 
   private boolean isInPosition(SliceHistory.Attempt attempt) {

@@ -33,9 +33,9 @@ final class SliceHistory {
       this.eventCount = eventCount;
     }
 
-    /** Returns whether the request may have been sent by timeMs of the reading client's clock. */
-    boolean mayBeSentBy(long timeMs) {
-      return sentTimeMs - getReaderOffsetMs() <= timeMs;
+    /** Returns the earliest time at which the request was sent, by the reading client's clock. */
+    long getEarliestSentTimeMs() {
+      return sentTimeMs - getReaderOffsetMs();
     }
 
     /** Returns whether the request was acknowledged before timeMs of the reading client's clock. */
@@ -154,7 +154,7 @@ final class SliceHistory {
   private Set<Variant> findPossibleWinners(List<Copy> required, long answerTimeMs) {
     Set<Variant> variants = EnumSet.noneOf(Variant.class);
     for (Copy copy : copies) {
-      if (copy.attempt.mayBeSentBy(answerTimeMs)
+      if (copy.attempt.getEarliestSentTimeMs() <= answerTimeMs
           && required.stream().noneMatch(other -> other.displaces(copy))) {
         variants.add(copy.variant);
       }

@@ -7,7 +7,6 @@ import com.caravel.adrollup.model.event.EventType;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.stream.IntStream;
 
 /**
  * A set of events that is a pure function of these components, so that a history need not store
@@ -31,10 +30,9 @@ public record Block(
 
   private static final List<String> TYPES = List.of("impression", "click", "conversion");
 
-  private static final int QUANTILE_COUNT = 1 << 20;
-  private static final int[] ADVERTISER_RANKS = createZipfQuantiles(3000);
-  private static final int[] PUBLISHER_RANKS = createZipfQuantiles(100_000);
-  private static final int[] COUNTRY_RANKS = createZipfQuantiles(200);
+  private static final ZipfSampler ADVERTISER_SAMPLER = new ZipfSampler(3000);
+  private static final ZipfSampler PUBLISHER_SAMPLER = new ZipfSampler(100_000);
+  private static final ZipfSampler COUNTRY_SAMPLER = new ZipfSampler(200);
 
   public Block(int id, long seed, int sliceSize, long timeMs, long timeStepMs) {
     this(id, seed, sliceSize, timeMs, timeStepMs, DeclaredFields.NONE);
@@ -43,7 +41,7 @@ public record Block(
   /** Returns the large advertiser for 30% of blocks, else one of 2,999 by a Zipf distribution. */
   public long getAdvertiser() {
     long hash = hashEvent(-1);
-    return hash % 10 < 3 ? LARGE_ADVERTISER : mixBits(sampleZipf(hash >> 8, ADVERTISER_RANKS));
+    return hash % 10 < 3 ? LARGE_ADVERTISER : mixBits(ADVERTISER_SAMPLER.sampleRank(hash >> 8));
   }
 
   public long getSliceTimeMs(int slice) {
@@ -67,11 +65,11 @@ public record Block(
   }
 
   public int getPublisher(int eventIndex) {
-    return sampleZipf(hashEvent(eventIndex) >> 40, PUBLISHER_RANKS);
+    return PUBLISHER_SAMPLER.sampleRank(hashEvent(eventIndex) >> 40);
   }
 
   public int getCountry(int eventIndex) {
-    return sampleZipf(hashEvent(eventIndex) >> 20, COUNTRY_RANKS);
+    return COUNTRY_SAMPLER.sampleRank(hashEvent(eventIndex) >> 20);
   }
 
   /** Returns a value that differs by variant, so that a correction moves the event's group. */
@@ -195,17 +193,6 @@ public record Block(
 
   private long hashEvent(int eventIndex) {
     return mixBits(seed + eventIndex * 0x9e3779b97f4a7c15L);
-  }
-
-  /** Returns ranks in [1, bound) whose frequencies are about inversely proportional to them. */
-  private static int[] createZipfQuantiles(int bound) {
-    return IntStream.range(0, QUANTILE_COUNT)
-        .map(index -> (int) StrictMath.pow(bound, index / (double) QUANTILE_COUNT))
-        .toArray();
-  }
-
-  private static int sampleZipf(long bits, int[] quantiles) {
-    return quantiles[(int) (bits & (QUANTILE_COUNT - 1))];
   }
 
   /** Returns 63 bits of the SplitMix64 finalizer. */

@@ -54,6 +54,11 @@ public record Grouping(String fields, DeclaredFields declaredFields) {
         : DeclaredFields.isInteger(DeclaredFields.parseDimensionIndex(fields));
   }
 
+  /** Returns whether all events of a slice have the same key. */
+  public boolean isConstantInSlice() {
+    return List.of(CREATIVE, ADVERTISER, HOUR, ADVERTISER_HOUR).contains(this);
+  }
+
   public Key getKey(Block block, int eventIndex, Variant variant) {
     long hour = block.getSliceTimeMs(eventIndex / block.sliceSize()) / 3_600_000;
     return switch (fields) {
