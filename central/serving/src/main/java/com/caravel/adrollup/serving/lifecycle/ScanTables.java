@@ -47,13 +47,14 @@ public record ScanTables(
         (alternative, dayTables) -> {
           TableRead joined =
               new TableRead(opener.apply(alternative), advertisers, listRanges(dayTables));
-          long excessCost = estimateCost(query, joined);
-          List<TableRead> dayReads = new ArrayList<>();
-          for (int index = 0; index < dayTables.size() && excessCost >= 0; index++) {
-            dayReads.add(new TableRead(opener.apply(dayTables.get(index)), advertisers));
-            excessCost -= estimateCost(query, dayReads.getLast());
+          // The days are alike, and an estimate for each would cost as much as a small scan.
+          TableRead typical =
+              new TableRead(opener.apply(dayTables.get(dayTables.size() / 2)), advertisers);
+          if (estimateCost(query, joined) < dayTables.size() * estimateCost(query, typical)) {
+            reads.add(joined);
+          } else {
+            dayTables.forEach(table -> reads.add(new TableRead(opener.apply(table), advertisers)));
           }
-          reads.addAll(excessCost < 0 ? List.of(joined) : dayReads);
         });
     return reads;
   }

@@ -42,9 +42,13 @@ final class HostProcess implements AutoCloseable {
       return new Usage(seconds, sums, readBytes + other.readBytes);
     }
 
-    /** Leaves out the compilers, whose work ends in a long-running process. */
+    /**
+     * Leaves out the compilers, whose work ends in a long-running process, and the benchmark's own
+     * thread.
+     */
     double sumCpuSeconds() {
-      return sumThreads(name -> !name.contains("Compiler"));
+      return sumThreads(
+          name -> !name.contains("Compiler") && !name.equals(PageCacheLimiter.THREAD_NAME));
     }
 
     double sumReportSeconds() {
@@ -105,15 +109,16 @@ final class HostProcess implements AutoCloseable {
 
   synchronized Usage readUsage() throws IOException {
     sampleThreads();
-    String readLine =
-        Files.readAllLines(counters.resolve("io")).stream()
-            .filter(line -> line.startsWith("read_bytes"))
-            .findFirst()
-            .orElseThrow();
     return new Usage(
         System.nanoTime() / 1e9,
         Map.copyOf(cpuSecondsByThread),
-        Double.parseDouble(readLine.substring(readLine.indexOf(' '))));
+        (double) PageCacheLimiter.readDiskBytes(counters));
+  }
+
+  /** Starts a {@link PageCacheLimiter} in the process. Call it at most once. */
+  void limitPageCache(long limitBytes) throws IOException {
+    process.outputWriter().write(limitBytes + "\n");
+    process.outputWriter().flush();
   }
 
   @Override

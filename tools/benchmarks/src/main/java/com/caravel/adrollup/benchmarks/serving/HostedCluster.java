@@ -47,6 +47,13 @@ final class HostedCluster implements AutoCloseable {
     return total;
   }
 
+  /** Limits the page cache of all nodes' files to {@code limitBytes}. Call it at most once. */
+  void limitPageCache(long limitBytes) throws IOException {
+    for (HostProcess process : processes) {
+      process.limitPageCache(limitBytes / processes.size());
+    }
+  }
+
   @Override
   public void close() throws IOException {
     for (HostProcess process : processes) {

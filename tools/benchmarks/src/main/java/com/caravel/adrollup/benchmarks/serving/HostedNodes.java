@@ -11,6 +11,7 @@ import com.caravel.adrollup.server.setup.ClusterInitializer;
 import com.caravel.adrollup.server.setup.NodeOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,8 @@ final class HostedNodes {
 
   /**
    * Takes the index of this process, the number of processes, a directory, the number of shards,
-   * and settings as keys and values in turn. The first process must start before the others.
+   * and settings as keys and values in turn. The first process must start before the others. A line
+   * of input limits the page cache of its nodes to that many bytes.
    */
   static void main(String[] arguments) throws IOException, InterruptedException {
     Logging.configureNode("", Level.WARN);
@@ -48,11 +50,13 @@ final class HostedNodes {
     } else if (processIndex == 0) {
       cluster.openConfiguration().updateSettings(settings);
     }
+    List<Path> dataDirectories = new ArrayList<>();
     List<NodeSpec> nodes = directory.readTopology().nodes();
     for (int index = processIndex; index < nodes.size(); index += processCount) {
       NodeSpec node = nodes.get(index);
       // Without peer addresses, the nodes need no link proxy.
       Path dataDirectory = root.resolve("data").resolve(node.name());
+      dataDirectories.add(dataDirectory);
       new ClusterInitializer(directory)
           .writeNodeConfig(
               node, new NodeOptions(dataDirectory, root.resolve(node.name() + ".log"), Map.of()));
@@ -63,7 +67,11 @@ final class HostedNodes {
               HostedNodes::haltProcess);
     }
     System.out.println();
-    var _ = System.in.read();
+    String limit = IO.readln();
+    if (limit != null) {
+      new PageCacheLimiter(dataDirectories, Long.parseLong(limit)).start();
+      var _ = IO.readln();
+    }
     Runtime.getRuntime().halt(0);
   }
 

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.benchmarks.serving;
 
-import com.caravel.adrollup.benchmarks.compare.MemoryBalloon;
 import com.caravel.adrollup.benchmarks.load.ClusterClient;
 import com.caravel.adrollup.benchmarks.load.ClusterMetrics;
 import com.caravel.adrollup.benchmarks.scale.DataDirectories;
@@ -107,7 +106,8 @@ public final class SliceCommand implements Callable<Integer> {
 
   @Option(
       names = "--page-cache-mib",
-      description = "Ends with further reports of this build, under a page cache of this size.")
+      description =
+          "Ends with further reports of this build, with this much page cache for all nodes' files.")
   private @Nullable Long pageCacheMib;
 
   @Option(
@@ -231,11 +231,10 @@ public final class SliceCommand implements Callable<Integer> {
       Files.write(directory.resolve(name + ".json"), Json.toBytes(result));
       printResult(name, result);
       if (home == null && pageCacheMib != null) {
-        try (var _ = new MemoryBalloon(pageCacheMib << 20)) {
-          System.out.printf("With a page cache of %d MiB:%n", pageCacheMib);
-          runPhases(run, FIRST_UNCACHED_INDEX, Math.ceilDiv(queryCount, UNCACHED_DIVISOR))
-              .forEach(SliceCommand::printPhase);
-        }
+        host.limitPageCache(pageCacheMib << 20);
+        System.out.printf("With a page cache of %d MiB:%n", pageCacheMib);
+        runPhases(run, FIRST_UNCACHED_INDEX, Math.ceilDiv(queryCount, UNCACHED_DIVISOR))
+            .forEach(SliceCommand::printPhase);
       }
     }
     if (home != null || !keepsData) {

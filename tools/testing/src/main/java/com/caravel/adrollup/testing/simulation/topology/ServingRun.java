@@ -55,6 +55,10 @@ public final class ServingRun {
     Settings settings =
         SealRun.enableSealing(configuration.topology().settings())
             .with(ServingSettings.PARTITION_ROWS.key(), seed % 4 < 2 ? "2" : "1000");
+    if (seed % 4 == 1) {
+      // Only two days are closed.
+      settings = settings.with(ServingSettings.SPAN_DAYS.key(), "2");
+    }
     if (seed % 7 == 0) {
       // Events are up to two days old, so the older day is archived.
       settings =
