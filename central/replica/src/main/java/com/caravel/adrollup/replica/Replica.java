@@ -106,7 +106,8 @@ public final class Replica {
 
   /** Returns a view of the zones that were set last. */
   public AdvertiserZones getAdvertiserZones() {
-    return (advertiser, timeMs) -> zones.getOffsetMs(advertiser, timeMs);
+    AdvertiserZones offsets = (advertiser, timeMs) -> zones.getOffsetMs(advertiser, timeMs);
+ return offsets.withZoneCondition(advertiser -> zones.hasZone(advertiser));
   }
 
   /** Works like {@link ShardStore#setAdvertiserZones}, also before the store is open. */

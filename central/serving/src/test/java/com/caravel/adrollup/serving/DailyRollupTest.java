@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving;
 
+import com.caravel.adrollup.store.AdvertiserZones;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.engine.aggregate.Resources;
@@ -44,7 +45,28 @@ class DailyRollupTest {
       new TableEngine(new Resources(1 << 28, Tuning.DEFAULT), 2, 1 << 26);
 
   @Test
-  void dashboardsOfAKnownZoneReadFewerRowsForTheSameAnswers() throws IOException {
+  void utcGetsDailyRollupsOnlyIfItIsTheAdvertisersZone() throws IOException {
+    EventGenerator generator = new EventGenerator(CATALOG, EVENT_COUNT, START_MS, END_MS);
+    List<Event> events =
+        IntStream.range(EVENT_COUNT / 2, EVENT_COUNT * 2 / 3)
+            .mapToObj(index -> generator.getAdvertiserEvent(index, 0))
+            .filter(event -> event.eventTimeMs() >= START_MS)
+            .toList();
+    try (TestTables tables = new TestTables()) {
+      for (boolean hasZone : List.of(false, true)) {
+        TableFile table =
+            tables.buildTable(
+                new TableSpec("zone-" + hasZone, START_MS, END_MS, TestEvents.ALL_DIMENSIONS, TablePartition.WHOLE),
+                events,
+                BuildLimits.DEFAULT.withZones(AdvertiserZones.UTC.withZoneCondition(_ -> hasZone)));
+
+        assertThat(table.readRollups(table.listSections(null).getFirst()).stream().anyMatch(rollup -> rollup.grid().isDaily()))
+            .isEqualTo(hasZone);
+      }
+    }
+  }
+
+  @Test void dashboardsOfAKnownZoneReadFewerRowsForTheSameAnswers() throws IOException {
     EventGenerator generator = new EventGenerator(CATALOG, EVENT_COUNT, START_MS, END_MS);
     List<Event> events =
         IntStream.range(0, EVENT_COUNT)

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store;
 
+import java.util.function.LongPredicate;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -21,17 +22,40 @@ public interface AdvertiserZones {
     return true;
   }
 
+  /**
+   * Returns whether advertiser has a zone, which tells an offset of 0 from a missing one. May read
+   * local files.
+   */
+  default boolean hasZone(long advertiser) {
+    return false;
+  }
+
   /** Returns zones that have the offsets of this, and are current while condition is true. */
   default AdvertiserZones withCurrentCondition(BooleanSupplier condition) {
+    return combineFunctions(this, condition, this::hasZone);
+  }
+
+  /** Returns zones that have the offsets of this, for the advertisers that condition accepts. */
+  default AdvertiserZones withZoneCondition(LongPredicate condition) {
+    return combineFunctions(this, this::isCurrent, condition);
+  }
+
+  private static AdvertiserZones combineFunctions(
+      AdvertiserZones offsets, BooleanSupplier isCurrent, LongPredicate hasZone) {
     return new AdvertiserZones() {
       @Override
       public long getOffsetMs(long advertiser, long timeMs) {
-        return AdvertiserZones.this.getOffsetMs(advertiser, timeMs);
+        return offsets.getOffsetMs(advertiser, timeMs);
       }
 
       @Override
       public boolean isCurrent() {
-        return condition.getAsBoolean();
+        return isCurrent.getAsBoolean();
+      }
+
+      @Override
+      public boolean hasZone(long advertiser) {
+        return hasZone.test(advertiser);
       }
     };
   }

@@ -16,10 +16,11 @@ public final class CubeZoneFeature implements Feature {
     if (node.getRole() == NodeRole.CENTRAL) {
       DocumentStore documents = node.getComponent(DocumentStore.class);
       DocumentRecovery recovery = node.getComponent(DocumentRecovery.class);
-      AdvertiserZones zones = new CatalogZones(documents)::getOffsetMs;
+      CatalogZones catalog = new CatalogZones(documents);
+ AdvertiserZones zones = catalog::getOffsetMs;
       node.getComponent(Replica.class)
           .setAdvertiserZones(
-              zones.withCurrentCondition(
+              zones.withZoneCondition(catalog::hasZone).withCurrentCondition(
                   () -> documents.isCaughtUp() && recovery.findPendingReason().isEmpty()));
     }
   }

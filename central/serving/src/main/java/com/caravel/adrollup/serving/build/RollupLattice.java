@@ -87,8 +87,7 @@ final class RollupLattice {
   /**
    * Reports that read nothing of {@code requiredAxis}, unless it is -1, use other tables.
    *
-   * @param hasLocalDays false for a section whose days are those of UTC. Its zone may be unknown,
-   *     and then daily rollups would only take the space of those that its dashboards read.
+   * @param hasLocalDays false for a section whose zone is unknown. Daily rollups would only take the space of those that its dashboards read.
    */
   RollupLattice(
       List<Axis> definitions, List<AxisCodes> axes, int requiredAxis, boolean hasLocalDays) {

@@ -27,7 +27,7 @@ public final class CatalogZones {
       Optional<DocumentId> entry, Optional<DocumentId> formerZones, String rulesVersion) {}
 
   /** Each zone applies to the times between the previous key and its own. */
-  private record CachedZones(Revisions revisions, NavigableMap<Long, Zone> zonesByEndMs) {}
+  private record CachedZones(Revisions revisions, NavigableMap<Long, Zone> zonesByEndMs, boolean hasZone) {}
 
   private final DocumentStore documents;
   private final ZoneDatabase database = ZoneDatabase.getInstalled();
@@ -45,6 +45,12 @@ public final class CatalogZones {
     CachedZones cached = readZones(advertiser);
     Zone zone = cached == null ? Zone.UTC : cached.zonesByEndMs().higherEntry(timeMs).getValue();
     return 1000L * zone.toOffsetTime(timeMs).getOffset().getTotalSeconds();
+  }
+
+  /** Returns whether advertiser's entry names a zone. May read files. */
+  public boolean hasZone(long advertiser) {
+    CachedZones cached = readZones(advertiser);
+    return cached != null && cached.hasZone();
   }
 
   private static Zone resolveZone(long advertiser, String id) {
@@ -81,7 +87,7 @@ public final class CatalogZones {
         if (content != null) {
           String id = EntryParser.parseSummary(content).timeZone();
           zonesByEndMs.put(Long.MAX_VALUE, id == null ? Zone.UTC : resolveZone(advertiser, id));
-          cached = new CachedZones(revisions, zonesByEndMs);
+          cached = new CachedZones(revisions, zonesByEndMs, id != null);
           zonesByAdvertiser.put(advertiser, cached);
         }
       }
