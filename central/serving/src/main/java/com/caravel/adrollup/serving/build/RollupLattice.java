@@ -177,6 +177,17 @@ final class RollupLattice {
     return size - 1;
   }
 
+  /** Returns whether a rollup has only publishers or placements, and several campaigns. */
+  boolean isInventoryByCampaign(int id) {
+    return id != getBaseId()
+        && countAxes(id) == 2
+        && axes.getFirst().firstDimension == Dimension.PUBLISHER
+        && axes.get(1).firstDimension == Dimension.CAMPAIGN
+        && depths[id][0] > 0
+        && depths[id][1] == 1
+        && axes.get(1).countCodes(1) > 1;
+  }
+
   /** Counts the axes on which a rollup's keys can differ. */
   int countAxes(int id) {
     int count = 0;

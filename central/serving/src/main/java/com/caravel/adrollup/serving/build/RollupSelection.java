@@ -21,6 +21,12 @@ final class RollupSelection {
   /** Filters skip more of a larger rollup, so a report's cost grows more slowly than its size. */
   private static final double COST_EXPONENT = 0.85;
 
+  /**
+   * Dashboards read publishers or placements by campaign only with a filter on that. They skip most
+   * of such a rollup, whose leaves are ranges of ads, but little of a wider one.
+   */
+  private static final double FILTERED_COST_SHARE = 0.3;
+
   /** What a rollup costs a report besides its values, in values. */
   private static final double FIXED_READ_COST = 1000;
 
@@ -95,8 +101,7 @@ final class RollupSelection {
       readCosts[id] =
           StrictMath.pow(
               FIXED_READ_COST + Rollup.estimateReadCost(sizes.keyCounts[id], sizes.entryCounts[id]),
-              COST_EXPONENT);
-    }
+              COST_EXPONENT) * (lattice.isInventoryByCampaign(id) ? FILTERED_COST_SHARE : 1); }
   }
 
   /** Returns the most entries of a rollup's iceberg, which is 0 if it gets none. */
