@@ -107,7 +107,7 @@ public final class Replica {
   /** Returns a view of the zones that were set last. */
   public AdvertiserZones getAdvertiserZones() {
     AdvertiserZones offsets = (advertiser, timeMs) -> zones.getOffsetMs(advertiser, timeMs);
- return offsets.withZoneCondition(advertiser -> zones.hasZone(advertiser));
+    return offsets.withZoneCondition(advertiser -> zones.hasZone(advertiser));
   }
 
   /** Works like {@link ShardStore#setAdvertiserZones}, also before the store is open. */

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.serving;
 
-import com.caravel.adrollup.store.AdvertiserZones;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.engine.aggregate.Resources;
@@ -19,6 +18,7 @@ import com.caravel.adrollup.serving.table.TableFile;
 import com.caravel.adrollup.serving.table.TablePartition;
 import com.caravel.adrollup.serving.table.TableSpec;
 import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.transport.WorkerPool;
 import com.caravel.adrollup.workload.Catalog;
 import com.caravel.adrollup.workload.EventGenerator;
@@ -56,17 +56,25 @@ class DailyRollupTest {
       for (boolean hasZone : List.of(false, true)) {
         TableFile table =
             tables.buildTable(
-                new TableSpec("zone-" + hasZone, START_MS, END_MS, TestEvents.ALL_DIMENSIONS, TablePartition.WHOLE),
+                new TableSpec(
+                    "zone-" + hasZone,
+                    START_MS,
+                    END_MS,
+                    TestEvents.ALL_DIMENSIONS,
+                    TablePartition.WHOLE),
                 events,
                 BuildLimits.DEFAULT.withZones(AdvertiserZones.UTC.withZoneCondition(_ -> hasZone)));
 
-        assertThat(table.readRollups(table.listSections(null).getFirst()).stream().anyMatch(rollup -> rollup.grid().isDaily()))
+        assertThat(
+                table.readRollups(table.listSections(null).getFirst()).stream()
+                    .anyMatch(rollup -> rollup.grid().isDaily()))
             .isEqualTo(hasZone);
       }
     }
   }
 
-  @Test void dashboardsOfAKnownZoneReadFewerRowsForTheSameAnswers() throws IOException {
+  @Test
+  void dashboardsOfAKnownZoneReadFewerRowsForTheSameAnswers() throws IOException {
     EventGenerator generator = new EventGenerator(CATALOG, EVENT_COUNT, START_MS, END_MS);
     List<Event> events =
         IntStream.range(0, EVENT_COUNT)

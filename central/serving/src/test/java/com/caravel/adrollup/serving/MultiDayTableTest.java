@@ -116,6 +116,18 @@ class MultiDayTableTest {
   }
 
   @Test
+  void partitionsWhoseKeysDoNotRepeatAreNotJoined() {
+    cluster.foldEvents(
+        IntStream.range(0, DAY_COUNT * EVENTS_PER_DAY)
+            .mapToObj(index -> createEvent(index).toBuilder().setPlacement("page-" + index).build())
+            .toList());
+    sealDays(DAY_COUNT);
+
+    assertThat(listMultiDayHolders().keySet()).singleElement().asString().contains("summary");
+    assertThat(countRows(0, DAY_COUNT)).isPositive();
+  }
+
+  @Test
   void restartKeepsTheTables() {
     loadDays(DAY_COUNT);
     Map<String, List<String>> initialHolders = listMultiDayHolders();
@@ -210,7 +222,7 @@ class MultiDayTableTest {
   }
 
   private static ServingCluster createCluster(int seed) {
-    return new ServingCluster(seed, 2, ServingCluster.SETTINGS.with("serving_span_days", "8"));
+    return new ServingCluster(seed, 2, ServingCluster.SETTINGS);
   }
 
   private static Event createEvent(int index) {

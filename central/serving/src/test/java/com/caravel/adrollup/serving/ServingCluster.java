@@ -114,7 +114,10 @@ final class ServingCluster {
     this.maxRoundRowCount = maxRoundRowCount;
     this.topology = topology;
     // Only an advertiser with a zone gets daily rollups.
-    zones = seed % 2 == 0 ? (_, _) -> Duration.ofHours(-5).toMillis() : AdvertiserZones.UTC.withZoneCondition(_ -> seed % 4 == 3);
+    zones =
+        seed % 2 == 0
+            ? (_, _) -> Duration.ofHours(-5).toMillis()
+            : AdvertiserZones.UTC.withZoneCondition(_ -> seed % 4 == 3);
     simulation = new Simulation(seed, topology);
     topology.getCentralNodes().forEach(node -> startNode(node.name()));
   }

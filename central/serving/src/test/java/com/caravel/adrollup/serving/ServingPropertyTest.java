@@ -7,7 +7,6 @@ import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventBuilder;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
-import com.caravel.adrollup.serving.placement.ServingSettings;
 import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.workload.Catalog;
 import com.caravel.adrollup.workload.EventGenerator;
@@ -23,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -55,19 +55,20 @@ class ServingPropertyTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void reportsEqualTheShardsAndTheReference(int seed) throws IOException {
-    checkRandomReports(seed, ServingCluster.SETTINGS);
+    checkRandomReports(seed, /* hasMultiDayTables= */ false);
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
   void reportsOnMultiDayTablesEqualTheShardsAndTheReference(int seed) throws IOException {
-    checkRandomReports(seed, ServingCluster.SETTINGS.with("serving_span_days", "2"));
+    checkRandomReports(seed, /* hasMultiDayTables= */ true);
   }
 
-  private static void checkRandomReports(int seed, Settings initialSettings) throws IOException {
+  private static void checkRandomReports(int seed, boolean hasMultiDayTables) throws IOException {
     RandomGenerator random = new SplittableRandom(seed);
     Settings settings =
-        initialSettings
+        ServingCluster.SETTINGS
+            .with("serving_span_days", hasMultiDayTables ? "2" : "8")
             .with("striped_query_cost", seed % 3 == 1 ? "0ms" : "1h")
             .with("max_fan_out", seed % 6 == 2 ? "2" : "32");
     ServingCluster cluster =
@@ -77,12 +78,13 @@ class ServingPropertyTest {
     cluster.foldEvents(
         LongStream.range(0, EVENT_COUNT)
             .mapToObj(index -> createEvent(generator, index, seed % 4 < 2, random))
+            .flatMap(event -> hasMultiDayTables ? repeatKey(event) : Stream.of(event))
             .toList());
     cluster.sealDays();
     cluster.waitForTables();
     assertThat(
             cluster.listHoldersByFile().keySet().stream().anyMatch(path -> path.contains("days_")))
-        .isEqualTo(settings.get(ServingSettings.SPAN_DAYS) == 2);
+        .isEqualTo(hasMultiDayTables);
     QueryGenerator queries = createQueries(random);
     int servedCount = 0;
     int multiAdvertiserCount = 0;
@@ -105,6 +107,17 @@ class ServingPropertyTest {
     assertThat(cluster.sumStatuses(status -> status.routing().outputCount())).isZero();
     assertThat(multiAdvertiserCount).isPositive();
     assertThat(servedCount).isGreaterThan(STEP_COUNT * QUERIES_PER_STEP / 4);
+  }
+
+  /** Only days whose keys repeat are joined. */
+  private static Stream<Event> repeatKey(Event event) {
+    long timeMs = event.eventTimeMs() ^ (1 << 20);
+    return Stream.of(
+        event,
+        event.toBuilder()
+            .setEventId(event.eventId() + "-repeated")
+            .setEventTimeMs(Math.clamp(timeMs, START_MS, END_MS - 1))
+            .build());
   }
 
   static EventGenerator createGenerator(int seed) {

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.store;
 
-import java.util.function.LongPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 
 /**
  * The time zones in which advertisers usually read their reports. Rollups by hour and day follow

@@ -17,11 +17,13 @@ public final class CubeZoneFeature implements Feature {
       DocumentStore documents = node.getComponent(DocumentStore.class);
       DocumentRecovery recovery = node.getComponent(DocumentRecovery.class);
       CatalogZones catalog = new CatalogZones(documents);
- AdvertiserZones zones = catalog::getOffsetMs;
+      AdvertiserZones zones = catalog::getOffsetMs;
       node.getComponent(Replica.class)
           .setAdvertiserZones(
-              zones.withZoneCondition(catalog::hasZone).withCurrentCondition(
-                  () -> documents.isCaughtUp() && recovery.findPendingReason().isEmpty()));
+              zones
+                  .withZoneCondition(catalog::hasZone)
+                  .withCurrentCondition(
+                      () -> documents.isCaughtUp() && recovery.findPendingReason().isEmpty()));
     }
   }
 }

@@ -87,7 +87,8 @@ final class RollupLattice {
   /**
    * Reports that read nothing of {@code requiredAxis}, unless it is -1, use other tables.
    *
-   * @param hasLocalDays false for a section whose zone is unknown. Daily rollups would only take the space of those that its dashboards read.
+   * @param hasLocalDays false for a section whose zone is unknown. Daily rollups would only take
+   *     the space of those that its dashboards read.
    */
   RollupLattice(
       List<Axis> definitions, List<AxisCodes> axes, int requiredAxis, boolean hasLocalDays) {

@@ -100,8 +100,11 @@ final class RollupSelection {
               MAX_BYTES_PER_ENTRY * getMaxIcebergEntryCount(id));
       readCosts[id] =
           StrictMath.pow(
-              FIXED_READ_COST + Rollup.estimateReadCost(sizes.keyCounts[id], sizes.entryCounts[id]),
-              COST_EXPONENT) * (lattice.isInventoryByCampaign(id) ? FILTERED_COST_SHARE : 1); }
+                  FIXED_READ_COST
+                      + Rollup.estimateReadCost(sizes.keyCounts[id], sizes.entryCounts[id]),
+                  COST_EXPONENT)
+              * (lattice.isInventoryByCampaign(id) ? FILTERED_COST_SHARE : 1);
+    }
   }
 
   /** Returns the most entries of a rollup's iceberg, which is 0 if it gets none. */

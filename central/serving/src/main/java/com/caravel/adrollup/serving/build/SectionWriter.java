@@ -102,10 +102,15 @@ final class SectionWriter {
   long writeSection(RowSet rows, SectionTotals section) throws IOException {
     rollups.clear();
     boolean isSmall = rows.count() < limits.getMinRollupEntryCount(spec);
-int midnightQuarter = isSmall ? 0
+    int midnightQuarter =
+        isSmall
+            ? 0
             : CellGrid.findMidnightQuarter(
                 limits.zones(), section.advertiser, Grain.DAY.getCellStart(spec.fromMs()));
-    lattice = lattices.computeIfAbsent(midnightQuarter != 0 || (!isSmall && limits.zones().hasZone(section.advertiser)), latticeFactory);
+    lattice =
+        lattices.computeIfAbsent(
+            midnightQuarter != 0 || (!isSmall && limits.zones().hasZone(section.advertiser)),
+            latticeFactory);
     double budgetBytes = limits.bytesPerEvent() * section.eventCount;
     RowSet entries = writeRows(lattice.getBaseId(), rows, null, 0);
     if (entries.count() >= limits.getMinRollupEntryCount(spec) && budgetBytes > 0) {

@@ -12,8 +12,7 @@ public final class TableTooLargeException extends IOException {
   private final transient @Nullable Dimension dimension;
   private final boolean needsMemory;
 
-  public TableTooLargeException(
-      String message, @Nullable Dimension dimension, boolean needsMemory) {
+  TableTooLargeException(String message, @Nullable Dimension dimension, boolean needsMemory) {
     super(message);
     this.dimension = dimension;
     this.needsMemory = needsMemory;

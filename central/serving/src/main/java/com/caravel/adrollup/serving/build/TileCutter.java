@@ -19,8 +19,8 @@ final class TileCutter {
   private static final int MAX_SAMPLE_SIZE = 1 << 18;
   private static final int MAX_DASHBOARD_AXIS_COUNT = 3;
 
-/** A dashboard's rollup has this many times the ranges of ads, and as many times fewer bands. */
-private static final int AD_RANGE_FACTOR = 3;
+  /** A dashboard's rollup has this many times the ranges of ads, and as many times fewer bands. */
+  private static final int AD_RANGE_FACTOR = 3;
 
   /** Receives the tiles in order. */
   interface TileConsumer {
@@ -136,7 +136,9 @@ private static final int AD_RANGE_FACTOR = 3;
       boolean cutsBands = level == 0 && cutAxes.length > 2 && countFirstValues(cutAxes[1]) > 1;
       double partCount =
           cutsBands
-              ? Math.max(Math.sqrt(tileCount) / (cutAxes[1] == leafAxis ? AD_RANGE_FACTOR : 1), tileCount / countFirstValues(cutAxes[1]))
+              ? Math.max(
+                  Math.sqrt(tileCount) / (cutAxes[1] == leafAxis ? AD_RANGE_FACTOR : 1),
+                  tileCount / countFirstValues(cutAxes[1]))
               : tileCount;
       IntStream.Builder cuts = IntStream.builder();
       addCuts(codes, 0, codes.length, codes.length / partCount, level, cuts);

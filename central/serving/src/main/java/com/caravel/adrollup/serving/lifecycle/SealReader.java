@@ -6,7 +6,6 @@ import com.caravel.adrollup.serving.build.BuildLimits;
 import com.caravel.adrollup.serving.build.Fingerprints;
 import com.caravel.adrollup.serving.build.InputCodec;
 import com.caravel.adrollup.serving.build.TableFileBuilder;
-import com.caravel.adrollup.serving.build.TableTooLargeException;
 import com.caravel.adrollup.serving.build.TableVerifier;
 import com.caravel.adrollup.serving.lifecycle.PageReader.PageSink;
 import com.caravel.adrollup.serving.lifecycle.PageReader.Source;
@@ -206,16 +205,7 @@ final class SealReader {
 
   private CompletableFuture<Input> readDays(List<StoredTable> dayTables, PartSink sink) {
     DigestMap digests = TableParts.sumDigests(dayTables);
-    return lane.runTask(
-            () -> {
-              TableParts parts = TableParts.matchDigests(dayTables, digests);
-              if (!parts.digests().equals(digests)) {
-                throw new TableTooLargeException(
-                    "The amounts of a day exceed 64 bits", null, false);
-              }
-              return parts;
-            })
-        .thenCompose(parts -> readParts(parts, sink))
+    return readParts(new TableParts(dayTables, digests), sink)
         .thenApply(_ -> new Input(digests, List.of(), TableParts.collectDigestsByDay(dayTables)));
   }
 

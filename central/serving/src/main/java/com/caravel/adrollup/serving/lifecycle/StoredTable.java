@@ -16,11 +16,14 @@ public final class StoredTable {
   private final String path;
   private final TableManifest manifest;
   private final long sizeBytes;
+  private final boolean isJoinable;
   private @Nullable ServingTable mapping;
   private int readerCount;
   private boolean unmapsWhenIdle;
 
-  private StoredTable(Disk disk, String path, TableManifest manifest, long sizeBytes) {
+  private StoredTable(
+      Disk disk, String path, TableManifest manifest, long sizeBytes, boolean isJoinable) {
+    this.isJoinable = isJoinable;
     this.disk = disk;
     this.path = path;
     this.manifest = manifest;
@@ -29,8 +32,10 @@ public final class StoredTable {
 
   /** Reads the manifest of the file at {@code path}. It blocks. */
   static StoredTable readManifest(Disk disk, String path) throws IOException {
-    try (ServingTable table = TableFile.open(disk, path)) {
-      return new StoredTable(disk, path, parseManifest(table), table.getSizeBytes());
+    try (TableFile table = TableFile.open(disk, path)) {
+      TableManifest manifest = parseManifest(table);
+      return new StoredTable(
+          disk, path, manifest, table.getSizeBytes(), MultiDayLayout.isJoinable(table, manifest));
     }
   }
 
@@ -83,7 +88,12 @@ public final class StoredTable {
   }
 
   StoredTable withPath(String newPath) {
-    return new StoredTable(disk, newPath, manifest, sizeBytes);
+    return new StoredTable(disk, newPath, manifest, sizeBytes, isJoinable);
+  }
+
+  /** See {@link MultiDayLayout#isJoinable}. */
+  boolean isJoinable() {
+    return isJoinable;
   }
 
   /** Sets whether the mapping ends with its last reader. */

@@ -60,16 +60,14 @@ record TableParts(List<StoredTable> tables, DigestMap digests) {
   }
 
   /**
-   * Returns the tables from which a multi-day table is joined, unless one is missing or omits a
-   * dimension. Call it on the event loop.
+   * Returns the tables from which a multi-day table is joined, unless one is missing or not
+   * {@linkplain StoredTable#isJoinable joinable}. Call it on the event loop.
    */
   static Optional<List<StoredTable>> findDayTables(TableStore store, Assignment assignment) {
     List<StoredTable> tables = new ArrayList<>();
     for (Map.Entry<Long, Long> day : assignment.goal.versionsByDay().entrySet()) {
       StoredTable table = store.findVerified(new TableKey(assignment.key.slot(), day.getKey()));
-      if (table == null
-          || table.getId().version() != day.getValue()
-          || !table.getManifest().omittedDimensions().isEmpty()) {
+      if (table == null || table.getId().version() != day.getValue() || !table.isJoinable()) {
         return Optional.empty();
       }
       tables.add(table);

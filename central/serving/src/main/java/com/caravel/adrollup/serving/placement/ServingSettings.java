@@ -24,14 +24,10 @@ public final class ServingSettings {
           8_000_000,
           "Fewest newly saved events of an open day that get serving tables.");
 
-  /**
-   * Off until it is measured on a cluster. Eight days save a third of one node's scans: see
-   * journal/serving-scans.md.
-   */
   public static final Setting<Integer> SPAN_DAYS =
       new Setting<>(
           "serving_span_days",
-          "1",
+          "8",
           "Days of a large advertiser's multi-day serving tables, up to 32; 1 means none.",
           ServingSettings::parseDayCount);
 

@@ -27,7 +27,8 @@ public final class CatalogZones {
       Optional<DocumentId> entry, Optional<DocumentId> formerZones, String rulesVersion) {}
 
   /** Each zone applies to the times between the previous key and its own. */
-  private record CachedZones(Revisions revisions, NavigableMap<Long, Zone> zonesByEndMs, boolean hasZone) {}
+  private record CachedZones(
+      Revisions revisions, NavigableMap<Long, Zone> zonesByEndMs, boolean hasZone) {}
 
   private final DocumentStore documents;
   private final ZoneDatabase database = ZoneDatabase.getInstalled();

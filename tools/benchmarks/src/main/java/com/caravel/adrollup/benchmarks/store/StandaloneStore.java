@@ -81,13 +81,14 @@ public record StandaloneStore(ThreadEventLoop loop, ShardStore store) {
   public static AdvertiserZones createZones(Catalog catalog, Collection<Integer> ranks) {
     Map<Long, ZoneId> zones =
         ranks.stream().collect(Collectors.toMap(catalog::getAdvertiserId, catalog::getTimeZone));
-    AdvertiserZones offsets = (advertiser, timeMs) ->
-        1000L
-            * zones
-                .getOrDefault(advertiser, ZoneOffset.UTC)
-                .getRules()
-                .getOffset(Instant.ofEpochMilli(timeMs))
-                .getTotalSeconds();
- return offsets.withZoneCondition(zones::containsKey);
+    AdvertiserZones offsets =
+        (advertiser, timeMs) ->
+            1000L
+                * zones
+                    .getOrDefault(advertiser, ZoneOffset.UTC)
+                    .getRules()
+                    .getOffset(Instant.ofEpochMilli(timeMs))
+                    .getTotalSeconds();
+    return offsets.withZoneCondition(zones::containsKey);
   }
 }
