@@ -87,6 +87,28 @@ class FoldSumTest {
     assertThat(takeSum(fixture).sum()).isZero();
   }
 
+  @Test
+  void isNotChangedByAPurgeOfFlushedRows() {
+    RandomEvents generator = new RandomEvents(new SplittableRandom(1), true);
+    StoreFixture fixture = new StoreFixture(1, Settings.DEFAULTS);
+    List<Event> events = createEvents(generator);
+    long purged = events.getFirst().advertiser();
+    fixture.foldEvents(0, events);
+    fixture.await(fixture.getStore().flush());
+    assertThat(takeSum(fixture).sum()).isNotZero();
+
+    fixture.await(
+        fixture
+            .getStore()
+            .applyRetention(new Retention(Long.MIN_VALUE, Long.MIN_VALUE, Set.of(purged))));
+    fixture.await(fixture.getStore().compact());
+    List<Event> later =
+        createEvents(generator).stream().filter(event -> event.advertiser() != purged).toList();
+    fixture.foldEvents(1, later);
+
+    assertThat(takeSum(fixture).sum()).isNotZero().isEqualTo(sumEvents(later));
+  }
+
   /** The groups send copies of each other's events. */
   @Test
   void separatesTheGroupsUnlessTheStoreHasOtherChanges() {

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.billing;
 
+import java.util.Set;
+
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
 import com.caravel.adrollup.metadata.catalog.FormerCurrencies;
@@ -53,15 +55,19 @@ record CatalogTerms(List<AdvertiserEntry> entries, Map<Long, FormerCurrencies> f
         terms.boundsByAdvertiser().values().stream().map(this::applyFormerCurrency).toList());
   }
 
+  /** Returns whether request may bill only advertisers that have an entry. */
+  boolean requiresEntries(StatementRequest request, Settings settings) {
+    return !request.hasTimeZone()
+        && !(entries.isEmpty() && settings.get(BillingSettings.BILL_WITHOUT_CATALOG));
+  }
+
   /**
    * Throws {@code catalog_entry_missing} if statement would bill an advertiser in a guessed zone.
+   *
+   * @param earlyAdvertisers those with events that only an eastern zone puts in the period
    */
-  void checkListed(StatementRequest request, Statement statement, Settings settings) {
-    if (request.hasTimeZone()
-        || (entries.isEmpty() && settings.get(BillingSettings.BILL_WITHOUT_CATALOG))) {
-      return;
-    }
-    SortedSet<Long> unlisted = new TreeSet<>();
+  void checkListed(Statement statement, Set<Long> earlyAdvertisers) {
+    SortedSet<Long> unlisted = new TreeSet<>(earlyAdvertisers);
     statement.rows().forEach(row -> unlisted.add(row.advertiser()));
     statement.adjustments().forEach(row -> unlisted.add(row.advertiser()));
     entries.forEach(entry -> unlisted.remove(Long.parseLong(entry.id())));
@@ -69,7 +75,7 @@ record CatalogTerms(List<AdvertiserEntry> entries, Map<Long, FormerCurrencies> f
       throw new ServiceException(
           ErrorCategory.CONFLICT,
           "catalog_entry_missing",
-          "The statement has amounts of %d advertiser(s) without a catalog entry, whose time zone is unknown: %s%s. Upload their entries, or set time_zone (--time-zone) to bill all advertisers in one zone."
+          "The period has, or may have, amounts of %d advertiser(s) without a catalog entry, whose time zone is unknown: %s%s. Upload their entries, or set time_zone (--time-zone) to bill all advertisers in one zone."
               .formatted(
                   unlisted.size(),
                   unlisted.stream()

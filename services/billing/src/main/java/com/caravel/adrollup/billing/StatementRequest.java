@@ -35,6 +35,9 @@ public final class StatementRequest {
           "accept_expired",
           "change_currency");
 
+  /** UTC+14: the names of this area have the opposite sign. */
+  private static final String EASTERNMOST_ZONE = "Etc/GMT-14";
+
   private final RequestValue body;
   private final ReportQuery selection;
   private final @Nullable String previous;
@@ -221,6 +224,11 @@ public final class StatementRequest {
                     bounds.to()));
       }
     }
+  }
+
+  /** Returns from in the easternmost zone. */
+  long resolveEarliestStartMs() {
+    return resolveRange(EASTERNMOST_ZONE).fromMs();
   }
 
   /** Returns from in zone, or {@link Long#MIN_VALUE} if no count can start there any more. */

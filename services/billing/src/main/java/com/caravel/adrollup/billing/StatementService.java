@@ -1,5 +1,11 @@
 package com.caravel.adrollup.billing;
 
+import java.util.stream.Collectors;
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.DimensionKey;
+import com.caravel.adrollup.store.Grain;
+import com.caravel.adrollup.model.query.ReportOptions;
+
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -28,15 +34,18 @@ public final class StatementService {
 
   public static final String STATEMENT_PENDING = "statement_pending";
 
-  /** All that a statement's computation depends on, apart from the events and the chains. */
-  private record Inputs(
-      PeriodTerms terms,
+  /**
+   * All that a statement's computation depends on, apart from the events and the chains.
+   *
+   * @param earliestStartMs where the period would start for an advertiser whose zone is unknown
+   */
+  private record Inputs(PeriodTerms terms, long earliestStartMs,
       Set<Long> acceptingAdvertisers,
       boolean acceptsRepeats,
       boolean acceptsUnaudited) {}
 
   /** A statement that is not stored yet, and the settings under which it was computed. */
-  private record Computed(Statement statement, ReadPosition position, Settings settings) {}
+  private record Computed(Statement statement, ReadPosition position, Set<Long> earlyAdvertisers, Settings settings) {}
 
   /** Counts the conflicts of a query's events, by advertiser. */
   public interface ConflictCounter {
@@ -102,9 +111,11 @@ public final class StatementService {
       index.checkSuccessor(terms, chain);
     }
     List<StatementNotes.Overlap> overlaps = index.listOverlaps(requested, available);
-    Inputs inputs =
-        new Inputs(
-            terms,
+    boolean requiresEntries = isNew && catalogTerms.requiresEntries(request, settings);
+    // No later statement of the chain would bill the times before its first.
+    long earliestStartMs =
+        requiresEntries && chain.lastId() == null ? request.resolveEarliestStartMs() : Long.MAX_VALUE;
+    Inputs inputs = new Inputs(terms, earliestStartMs,
             RepeatChecks.listAcceptingAdvertisers(catalogTerms.entries()),
             request.acceptsRepeats(),
             request.acceptsUnaudited());
@@ -118,8 +129,7 @@ public final class StatementService {
     } catch (ServiceException e) {
       throw RetentionFloors.convertFailure(e, settings, environment.settings());
     }
-    if (isNew) {
-      catalogTerms.checkListed(request, computed.statement(), settings);
+    if (requiresEntries) { catalogTerms.checkListed(computed.statement(), computed.earlyAdvertisers());
     }
     String id =
         store.addStatement(computed.statement(), chain, computed.position(), computed.settings());
@@ -205,7 +215,31 @@ public final class StatementService {
             amounts.attributedAdjustments(),
             notes,
             amounts.overlapTotals());
-    return new Computed(statement, view.getReadPosition(), settings);
+    return new Computed(statement, view.getReadPosition(), findEarlyAdvertisers(inputs, view, settings), settings);
+  }
+
+  /** Returns the advertisers with events between earliestStartMs and the start in UTC. */
+  private Set<Long> findEarlyAdvertisers(Inputs inputs, ReconciledView view, Settings settings)
+      throws InterruptedException {
+    StatementPeriod period = inputs.terms().period();
+    TimeRange range =
+        new TimeRange(
+            Math.max(inputs.earliestStartMs(), RetentionFloors.of(settings).rollupFloorMs()),
+            period.from().epochMs());
+    if (BilledPeriod.isEmpty(range)) {
+      return Set.of();
+    }
+    // Whole quarter hours need no raw rows.
+    long fromMs = Grain.QUARTER_HOUR.getCellStart(range.fromMs());
+    ReportQuery query =
+        ReportQuery.builder(fromMs, Grain.QUARTER_HOUR.getCellEnd(range.toMs() - 1))
+            .advertiser(period.advertiser())
+            .groupBy(List.of(new DimensionKey(Dimension.ADVERTISER), new DimensionKey(Dimension.CAMPAIGN)))
+            .options(new ReportOptions(view.getRequirement(), false, null, false))
+            .build();
+    return Futures.await(gate.getQueryService().executeOnShards(query)).rows().stream()
+        .map(row -> StatementRow.of(row).advertiser())
+        .collect(Collectors.toSet());
   }
 
   private static List<TimeRange> listRanges(List<BilledPeriod> periods, long advertiser) {

@@ -65,6 +65,8 @@ record SourceAudit(NodeEnvironment environment, Reconciler reconciler, Statement
   /** No audit can end once a further site is cut off, so the statement must start again. */
   private void checkNoFurtherCutOff(ViewScope scope) throws IOException, InterruptedException {
     if (!scope.cutOffGroups().containsAll(gate.fetchPosition().cutOffGroups())) {
+      // This spares the next coordinator the same timeout.
+      var _ = gate.pollReplicas(scope.topology(), List.of());
       throw StatementGate.createError("a site was cut off during the audit of its log");
     }
   }

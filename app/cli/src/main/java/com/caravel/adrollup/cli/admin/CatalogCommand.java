@@ -37,7 +37,7 @@ public final class CatalogCommand {
       @Option(
               names = "--relabel-unbilled",
               description =
-                  "Corrects a wrong currency: all unbilled amounts take the new one, unconverted.")
+                  "Corrects a wrong currency: the unbilled amounts since the last --currency-from take the new one, unconverted.")
           boolean relabelUnbilled,
       @Parameters(paramLabel = "FILE") Path file)
       throws IOException, InterruptedException {

@@ -13,7 +13,7 @@ paths:
           schema: {type: string}
         - name: relabel_unbilled
           in: query
-          description: Corrects a wrong currency. All unbilled amounts take the new one, unconverted.
+          description: Corrects a wrong currency. The unbilled amounts since the last currency_from take the new one, unconverted.
           schema: {type: boolean, default: false}
       requestBody:
         required: true

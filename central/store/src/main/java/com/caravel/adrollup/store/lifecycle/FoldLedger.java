@@ -1,5 +1,9 @@
 package com.caravel.adrollup.store.lifecycle;
 
+import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.RowDigest;
+import java.util.TreeSet;
+
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.store.FoldSum;
@@ -12,6 +16,7 @@ import com.caravel.adrollup.transport.WorkerPool;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -20,6 +25,8 @@ import java.util.stream.Stream;
  * Implements {@link com.caravel.adrollup.store.ShardStore#takeFoldSums}. For the event loop only.
  */
 final class FoldLedger {
+  private static final RowDigest NO_ROWS = new RowDigest(0, 0);
+
   private final StoreState state;
   private final FoldExecutor folds;
   private CompletableFuture<Checkpoint> lastCheckpoint;
@@ -32,12 +39,11 @@ final class FoldLedger {
    */
   private record Checkpoint(
       Coverage coverage,
-      long rawFloorMs,
-      NavigableMap<Long, Long> flushedSumsByDay,
+      Retention retention, NavigableMap<Long, RowDigest> flushedByDay,
       long otherSum,
       Map<String, Long> termSumsByGroup) {
     static Checkpoint of(StoreView view, long copySum, Map<String, Long> termSumsByGroup) {
-      NavigableMap<Long, Long> sumsByDay = new TreeMap<>();
+      NavigableMap<Long, RowDigest> flushedByDay = new TreeMap<>();
       for (Partition partition : view.version().getContents().partitions()) {
         for (Segment segment : partition.segments()) {
           SegmentMetadata metadata = segment.getMetadata();
@@ -45,7 +51,8 @@ final class FoldLedger {
               Stream.concat(metadata.digests().stream(), metadata.supersededAdjustments().stream())
                   .mapToLong(HourDigest::digest)
                   .sum();
-          sumsByDay.merge(partition.getDayStartMs(), sum, Long::sum);
+          long rowCount = metadata.digests().stream().mapToLong(HourDigest::rowCount).sum();
+ flushedByDay.merge(partition.getDayStartMs(), new RowDigest(rowCount, sum), RowDigest::plus);
         }
       }
       long rawFloorMs = view.progress().retention().rawFloorMs();
@@ -57,17 +64,16 @@ final class FoldLedger {
               .sum();
       return new Checkpoint(
           view.progress().coverage(),
-          rawFloorMs,
-          sumsByDay,
+          view.progress().retention(), flushedByDay,
           unflushedSum + copySum,
           termSumsByGroup);
     }
 
-    /** Leaves out the days that have expired since earlier. */
+    
     List<FoldSum> subtractEarlier(Checkpoint earlier) {
       Coverage batches = coverage.difference(earlier.coverage);
       long unattributedSum =
-          sumFrom(rawFloorMs) - earlier.sumFrom(rawFloorMs) - (sumTerms() - earlier.sumTerms());
+          computeGrowth(earlier) - (sumTerms() - earlier.sumTerms());
       return batches.getStreams().stream()
           .map(StreamId::group)
           .distinct()
@@ -88,9 +94,22 @@ final class FoldLedger {
       return termSumsByGroup.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    private long sumFrom(long floorMs) {
-      return otherSum
-          + flushedSumsByDay.tailMap(floorMs).values().stream().mapToLong(Long::longValue).sum();
+    /**
+     * Leaves out the days that have expired or that a purge has shrunk since earlier. If rows were
+     * flushed into such a day meanwhile, the sum lacks them, so it confirms nothing that is false.
+     */
+    private long computeGrowth(Checkpoint earlier) {
+      NavigableSet<Long> days = new TreeSet<>(flushedByDay.keySet());
+      days.addAll(earlier.flushedByDay.keySet());
+      long growth = otherSum - earlier.otherSum;
+      for (long day : days.tailSet(retention.rawFloorMs())) {
+        RowDigest before = earlier.flushedByDay.getOrDefault(day, NO_ROWS);
+        RowDigest after = flushedByDay.getOrDefault(day, NO_ROWS);
+        if (after.rowCount() >= before.rowCount() || retention.purgedAdvertisers().isEmpty()) {
+          growth += after.digest() - before.digest();
+        }
+      }
+      return growth;
     }
   }
 

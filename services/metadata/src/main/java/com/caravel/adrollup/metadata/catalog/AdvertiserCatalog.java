@@ -320,24 +320,19 @@ public final class AdvertiserCatalog {
     Map<String, FormerCurrencies> formerById = new HashMap<>();
     for (AdvertiserEntry stored : storedEntries) {
       String currency = Objects.requireNonNull(entriesById.get(stored.id())).currency();
-      if (stored.currency() == null || stored.currency().equals(currency)) {
-        continue;
+      if (stored.currency() == null || stored.currency().equals(currency) || change instanceof CurrencyChange.Relabel) { continue; }
+      if (!(change instanceof CurrencyChange.From from)) {
+        throw new ServiceException(
+            ErrorCategory.CONFLICT,
+            "currency_changed",
+            "advertiser=%s has currency=%s, but the upload has currency=%s. Nothing was stored. Set currency_from (--currency-from) to the time from which its events have the new currency. If the stored one was a mistake, relabel_unbilled=true (--relabel-unbilled) relabels its unbilled amounts without converting them."
+                .formatted(stored.id(), stored.currency(), currency));
       }
       formerById.put(
           stored.id(),
-          switch (change) {
-            case CurrencyChange.From from ->
-                storedFormer
-                    .getOrDefault(Long.parseLong(stored.id()), FormerCurrencies.NONE)
-                    .endAt(from.time().asTimeMs(Zone.of(getZoneId(stored))), stored.currency());
-            case CurrencyChange.Relabel _ -> FormerCurrencies.NONE;
-            case CurrencyChange.None _ ->
-                throw new ServiceException(
-                    ErrorCategory.CONFLICT,
-                    "currency_changed",
-                    "advertiser=%s has currency=%s, but the upload has currency=%s. Nothing was stored. Set currency_from (--currency-from) to the time from which its events have the new currency. If the stored one was a mistake, relabel_unbilled=true (--relabel-unbilled) relabels all unbilled amounts without converting them."
-                        .formatted(stored.id(), stored.currency(), currency));
-          });
+          storedFormer
+              .getOrDefault(Long.parseLong(stored.id()), FormerCurrencies.NONE)
+              .endAt(from.time().asTimeMs(Zone.of(getZoneId(stored))), stored.currency()));
     }
     if (change instanceof CurrencyChange.From from && formerById.isEmpty()) {
       checkRepeatsChange(storedEntries, storedFormer, from);

@@ -1,5 +1,9 @@
 package com.caravel.adrollup.testing.simulation.billing;
 
+import java.util.concurrent.CompletableFuture;
+import com.caravel.adrollup.testing.simulation.topology.SimulatedOperator;
+import com.caravel.adrollup.testing.simulation.topology.TopologyRun;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -110,6 +114,34 @@ class BackgroundReconciliationTest {
     nodes.getFirst().getMachine().setPaused(true);
     endpoints.clear();
 
+    createStatement();
+
+    assertThat(endpoints).isEmpty();
+  }
+
+  /** One child is paused, so that the others end their copies long before they are active. */
+  @Test
+  void needsNoLookupAndNoRunAfterASplit() {
+    startCluster("5s");
+    createStatement();
+    endpoints.clear();
+
+    CompletableFuture<?> split =
+        SimulatedOperator.startChange(cluster, TopologyRun.drawSplit(cluster, "child"));
+    client.runUntil("the children exist", () -> cluster.getNodes(NodeRole.CENTRAL).size() == 9);
+    nodes = cluster.getNodes(NodeRole.CENTRAL).stream().filter(node -> !nodes.contains(node)).toList();
+    nodes.getFirst().getMachine().setPaused(true);
+    for (int count = 0; count < 3; count++) {
+      sendBatches();
+    }
+    nodes.getFirst().getMachine().setPaused(false);
+    client.runUntil(
+        "the children are active",
+        () -> {
+          client.sendBatch(client.model.drawBatch());
+          return split.isDone();
+        });
+    sendBatches();
     createStatement();
 
     assertThat(endpoints).isEmpty();
