@@ -1,13 +1,10 @@
 package com.caravel.adrollup.billing;
 
-import java.util.stream.Collectors;
-import com.caravel.adrollup.model.event.Dimension;
-import com.caravel.adrollup.model.query.DimensionKey;
-import com.caravel.adrollup.store.Grain;
-import com.caravel.adrollup.model.query.ReportOptions;
-
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.DimensionKey;
+import com.caravel.adrollup.model.query.ReportOptions;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.settings.Settings;
@@ -18,6 +15,7 @@ import com.caravel.adrollup.reconcile.ReconciledView;
 import com.caravel.adrollup.reconcile.StatementGate;
 import com.caravel.adrollup.reconcile.repeats.RepeatFinder;
 import com.caravel.adrollup.reconcile.repeats.RepeatGate;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
@@ -25,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,13 +38,16 @@ public final class StatementService {
    *
    * @param earliestStartMs where the period would start for an advertiser whose zone is unknown
    */
-  private record Inputs(PeriodTerms terms, long earliestStartMs,
+  private record Inputs(
+      PeriodTerms terms,
+      long earliestStartMs,
       Set<Long> acceptingAdvertisers,
       boolean acceptsRepeats,
       boolean acceptsUnaudited) {}
 
   /** A statement that is not stored yet, and the settings under which it was computed. */
-  private record Computed(Statement statement, ReadPosition position, Set<Long> earlyAdvertisers, Settings settings) {}
+  private record Computed(
+      Statement statement, ReadPosition position, Set<Long> earlyAdvertisers, Settings settings) {}
 
   /** Counts the conflicts of a query's events, by advertiser. */
   public interface ConflictCounter {
@@ -114,8 +116,13 @@ public final class StatementService {
     boolean requiresEntries = isNew && catalogTerms.requiresEntries(request, settings);
     // No later statement of the chain would bill the times before its first.
     long earliestStartMs =
-        requiresEntries && chain.lastId() == null ? request.resolveEarliestStartMs() : Long.MAX_VALUE;
-    Inputs inputs = new Inputs(terms, earliestStartMs,
+        requiresEntries && chain.lastId() == null
+            ? request.resolveEarliestStartMs()
+            : Long.MAX_VALUE;
+    Inputs inputs =
+        new Inputs(
+            terms,
+            earliestStartMs,
             RepeatChecks.listAcceptingAdvertisers(catalogTerms.entries()),
             request.acceptsRepeats(),
             request.acceptsUnaudited());
@@ -129,7 +136,8 @@ public final class StatementService {
     } catch (ServiceException e) {
       throw RetentionFloors.convertFailure(e, settings, environment.settings());
     }
-    if (requiresEntries) { catalogTerms.checkListed(computed.statement(), computed.earlyAdvertisers());
+    if (requiresEntries) {
+      catalogTerms.checkListed(computed.statement(), computed.earlyAdvertisers());
     }
     String id =
         store.addStatement(computed.statement(), chain, computed.position(), computed.settings());
@@ -215,7 +223,8 @@ public final class StatementService {
             amounts.attributedAdjustments(),
             notes,
             amounts.overlapTotals());
-    return new Computed(statement, view.getReadPosition(), findEarlyAdvertisers(inputs, view, settings), settings);
+    return new Computed(
+        statement, view.getReadPosition(), findEarlyAdvertisers(inputs, view, settings), settings);
   }
 
   /** Returns the advertisers with events between earliestStartMs and the start in UTC. */
@@ -234,7 +243,9 @@ public final class StatementService {
     ReportQuery query =
         ReportQuery.builder(fromMs, Grain.QUARTER_HOUR.getCellEnd(range.toMs() - 1))
             .advertiser(period.advertiser())
-            .groupBy(List.of(new DimensionKey(Dimension.ADVERTISER), new DimensionKey(Dimension.CAMPAIGN)))
+            .groupBy(
+                List.of(
+                    new DimensionKey(Dimension.ADVERTISER), new DimensionKey(Dimension.CAMPAIGN)))
             .options(new ReportOptions(view.getRequirement(), false, null, false))
             .build();
     return Futures.await(gate.getQueryService().executeOnShards(query)).rows().stream()

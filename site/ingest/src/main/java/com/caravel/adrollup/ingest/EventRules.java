@@ -1,5 +1,6 @@
 package com.caravel.adrollup.ingest;
 
+import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.LatenessState;
@@ -32,6 +33,7 @@ public record EventRules(
       new EventRules(Long.MAX_VALUE / 2, 0, true, 0, Set.of(), true);
 
   private static final long YEAR_2000_MS = Instant.parse("2000-01-01T00:00:00Z").toEpochMilli();
+  private static final long RETRY_AFTER_MS = 100;
   private static final long MAX_FUTURE_MS = Duration.ofHours(1).toMillis();
 
   public static EventRules create(Settings settings, boolean hasBackfillScope, long nowMs) {
@@ -44,6 +46,24 @@ public record EventRules(
             RetentionSettings.getRejectedAdvertisers(settings),
             /* canSaveReasons= */ true)
         .withRetentionFloor(Math.max(0, settings.get(RetentionSettings.INGEST_FLOOR)));
+  }
+
+  /**
+   * Throws {@code retention_changed} if a request that was validated under initial must not be
+   * acknowledged. Replicas may drop events that were checked against an earlier floor or purge.
+   */
+  public static void checkRetentionUnchanged(Settings initial, Settings current) {
+    if (!current.equals(initial)
+        && !(current
+                .get(RetentionSettings.INGEST_FLOOR)
+                .equals(initial.get(RetentionSettings.INGEST_FLOOR))
+            && RetentionSettings.getRejectedAdvertisers(initial)
+                .containsAll(RetentionSettings.getRejectedAdvertisers(current)))) {
+      throw ServiceException.unavailable(
+          "retention_changed",
+          "retention_ingest_floor or the purged advertisers changed during the request; repeat it",
+          RETRY_AFTER_MS);
+    }
   }
 
   public EventRules withRetentionFloor(long floorMs) {

@@ -13,7 +13,6 @@ import com.caravel.adrollup.ingest.ReadOptions;
 import com.caravel.adrollup.log.ClockReading;
 import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.http.AsyncRouteHandler;
@@ -165,12 +164,12 @@ final class EventsHandler implements AsyncRouteHandler {
     } else {
       log.checkPeriodOpen(result.minEventTimeMs());
     }
-    checkRetentionUnchanged(initialSettings);
+    EventRules.checkRetentionUnchanged(initialSettings, environment.settings());
   }
 
   private void sendResult(Exchange exchange, SavedRequest saved, Settings initialSettings)
       throws IOException {
-    checkRetentionUnchanged(initialSettings);
+    EventRules.checkRetentionUnchanged(initialSettings, environment.settings());
     IngestResult result = saved.result();
     String position = saved.position();
     if (result.rejectedCount() == 0) {
@@ -207,22 +206,6 @@ final class EventsHandler implements AsyncRouteHandler {
         "adrollup_ingest_queue_delay_seconds",
         "Predicted wait of a new request for a parser.",
         admission.getQueueDelayMs() / 1e3);
-  }
-
-  /** Replicas may drop events that were checked against an earlier floor or list of purges. */
-  private void checkRetentionUnchanged(Settings initialSettings) {
-    Settings settings = environment.settings();
-    if (!settings.equals(initialSettings)
-        && !(settings
-                .get(RetentionSettings.INGEST_FLOOR)
-                .equals(initialSettings.get(RetentionSettings.INGEST_FLOOR))
-            && RetentionSettings.getRejectedAdvertisers(initialSettings)
-                .containsAll(RetentionSettings.getRejectedAdvertisers(settings)))) {
-      throw ServiceException.unavailable(
-          "retention_changed",
-          "retention_ingest_floor or the purged advertisers changed during the request; repeat it",
-          RETRY_AFTER_MS);
-    }
   }
 
   private IngestRequest parseHeaders(Exchange exchange) {

@@ -44,8 +44,10 @@ class StatementCatalogTest {
             // This is 20 April in Tokyo.
             createEvent(2, "2026-04-19T20:00:00Z", 3),
             createEvent(3, "2026-06-10T00:00:00Z", 7),
- // This is 1 October in Tokyo.
- createEvent(5, "2026-09-30T20:00:00Z", 11), createEvent(6, "2026-11-10T00:00:00Z", 13), createEvent(6, "2026-12-10T00:00:00Z", 17)));
+            // This is 1 October in Tokyo.
+            createEvent(5, "2026-09-30T20:00:00Z", 11),
+            createEvent(6, "2026-11-10T00:00:00Z", 13),
+            createEvent(6, "2026-12-10T00:00:00Z", 17)));
     for (String node : List.of("central-1", "central-2", "central-3")) {
       cluster.waitUntilFolded(node);
     }
@@ -140,7 +142,8 @@ class StatementCatalogTest {
 
   @Test
   @Order(2)
-  void firstStatementNoticesAnUnlistedAdvertiserThatOnlyItsOwnZonePutsInThePeriod() throws Exception {
+  void firstStatementNoticesAnUnlistedAdvertiserThatOnlyItsOwnZonePutsInThePeriod()
+      throws Exception {
     String october = "'advertiser': 5, 'from': '2026-10-01', 'to': '2026-11-01'";
     assertThat(TestCluster.getOutcome(sendUntilAvailable(STATEMENTS, october)))
         .isEqualTo("409 catalog_entry_missing");
@@ -158,10 +161,12 @@ class StatementCatalogTest {
 
     assertThat(uploadCurrency(6, "USD", "?relabel_unbilled=true")).isEqualTo("200");
 
-    JsonNode november = createStatement("'advertiser': 6, 'from': '2026-11-01', 'to': '2026-12-01'");
+    JsonNode november =
+        createStatement("'advertiser': 6, 'from': '2026-11-01', 'to': '2026-12-01'");
     JsonNode december =
         createStatement(
-            "'advertiser': 6, 'from': '2026-12-01', 'to': '2027-01-01', 'previous': " + november.get("id"));
+            "'advertiser': 6, 'from': '2026-12-01', 'to': '2027-01-01', 'previous': "
+                + november.get("id"));
     assertThat(List.of(november, december))
         .flatMap(statement -> listCosts(statement.get("rows")))
         .containsExactly("JPY 13", "USD 17");

@@ -7,6 +7,7 @@ import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.query.settings.QuerySettings;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
@@ -275,6 +276,8 @@ class StatementTest {
       String id = cluster.fetchJson("central-1", PATH, MARCH).get("id").asText();
       // Replicas apply a purge once per poll interval. This test applies it to one after another.
       cluster.installSetting(MirrorSettings.POLL_INTERVAL.key(), "1m");
+      // A query waits this long at each replica that lacks the purge, and then tries the next.
+      cluster.installSetting(QuerySettings.WATERMARK_WAIT.key(), "200ms");
       Thread.sleep(500);
       cluster.installSetting(
           RetentionSettings.PURGED_ADVERTISERS.key(), Long.toString(TestCluster.ADVERTISER));

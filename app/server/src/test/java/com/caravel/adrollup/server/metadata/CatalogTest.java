@@ -289,16 +289,14 @@ class CatalogTest {
       String upload =
           "{\"advertisers\": [{\"id\":1,\"name\":\"%1$s\"},{\"id\":2,\"name\":\"%1$s%2$s\"}]}";
       String suffix = "x".repeat(150);
-      TestCluster.waitUntil(
-          () -> uploadCatalog(cluster, upload.formatted("old", suffix)).statusCode() == 200);
+      assertSuccess(uploadCatalog(cluster, upload.formatted("old", suffix)));
       AdvertiserCatalog.Listing listing =
           cluster
               .getContext("central-1")
               .getComponent(AdvertiserCatalog.class)
               .openListing(_ -> true);
 
-      TestCluster.waitUntil(
-          () -> uploadCatalog(cluster, upload.formatted("new", suffix)).statusCode() == 200);
+      assertSuccess(uploadCatalog(cluster, upload.formatted("new", suffix)));
 
       assertThat(listing.readNamedEntry(0).name()).isEqualTo("old");
       assertThat(listing.readNamedEntry(1).name()).isEqualTo("old" + suffix);
@@ -435,8 +433,16 @@ class CatalogTest {
     TestCluster.waitUntil(
         () ->
             logs.stream()
-                .allMatch(log -> log.isCaughtUp() && log.getStatus().awaitedImports().isEmpty()));
+                .allMatch(
+                    log ->
+                        log.isCaughtUp()
+                            && log.getStatus().canVote()
+                            && log.getStatus().awaitedImports().isEmpty()));
     return cluster;
+  }
+
+  private static void assertSuccess(HttpResponse<String> response) {
+    assertThat(response.statusCode()).as("%s", response.body()).isEqualTo(200);
   }
 
   private static String querySpend(TestCluster cluster, String groupKey) throws Exception {

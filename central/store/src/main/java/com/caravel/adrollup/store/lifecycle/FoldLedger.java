@@ -1,13 +1,11 @@
 package com.caravel.adrollup.store.lifecycle;
 
-import com.caravel.adrollup.store.Retention;
-import com.caravel.adrollup.store.RowDigest;
-import java.util.TreeSet;
-
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.store.FoldSum;
 import com.caravel.adrollup.store.HourDigest;
+import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.segment.SegmentMetadata;
 import com.caravel.adrollup.store.version.Partition;
@@ -18,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -39,7 +38,8 @@ final class FoldLedger {
    */
   private record Checkpoint(
       Coverage coverage,
-      Retention retention, NavigableMap<Long, RowDigest> flushedByDay,
+      Retention retention,
+      NavigableMap<Long, RowDigest> flushedByDay,
       long otherSum,
       Map<String, Long> termSumsByGroup) {
     static Checkpoint of(StoreView view, long copySum, Map<String, Long> termSumsByGroup) {
@@ -52,7 +52,8 @@ final class FoldLedger {
                   .mapToLong(HourDigest::digest)
                   .sum();
           long rowCount = metadata.digests().stream().mapToLong(HourDigest::rowCount).sum();
- flushedByDay.merge(partition.getDayStartMs(), new RowDigest(rowCount, sum), RowDigest::plus);
+          flushedByDay.merge(
+              partition.getDayStartMs(), new RowDigest(rowCount, sum), RowDigest::plus);
         }
       }
       long rawFloorMs = view.progress().retention().rawFloorMs();
@@ -64,16 +65,15 @@ final class FoldLedger {
               .sum();
       return new Checkpoint(
           view.progress().coverage(),
-          view.progress().retention(), flushedByDay,
+          view.progress().retention(),
+          flushedByDay,
           unflushedSum + copySum,
           termSumsByGroup);
     }
 
-    
     List<FoldSum> subtractEarlier(Checkpoint earlier) {
       Coverage batches = coverage.difference(earlier.coverage);
-      long unattributedSum =
-          computeGrowth(earlier) - (sumTerms() - earlier.sumTerms());
+      long unattributedSum = computeGrowth(earlier) - (sumTerms() - earlier.sumTerms());
       return batches.getStreams().stream()
           .map(StreamId::group)
           .distinct()

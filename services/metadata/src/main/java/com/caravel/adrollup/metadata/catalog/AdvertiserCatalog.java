@@ -320,7 +320,11 @@ public final class AdvertiserCatalog {
     Map<String, FormerCurrencies> formerById = new HashMap<>();
     for (AdvertiserEntry stored : storedEntries) {
       String currency = Objects.requireNonNull(entriesById.get(stored.id())).currency();
-      if (stored.currency() == null || stored.currency().equals(currency) || change instanceof CurrencyChange.Relabel) { continue; }
+      if (stored.currency() == null
+          || stored.currency().equals(currency)
+          || change instanceof CurrencyChange.Relabel) {
+        continue;
+      }
       if (!(change instanceof CurrencyChange.From from)) {
         throw new ServiceException(
             ErrorCategory.CONFLICT,

@@ -7,7 +7,10 @@ public sealed interface CurrencyChange {
   /** The upload may change no currency. */
   record None() implements CurrencyChange {}
 
-  /** The stored currency was wrong: its unbilled amounts take the new one, unconverted. Those before a dated change keep theirs. */
+  /**
+   * The stored currency was wrong: its unbilled amounts take the new one, unconverted. Those before
+   * a dated change keep theirs.
+   */
   record Relabel() implements CurrencyChange {}
 
   /**

@@ -1,11 +1,12 @@
 package com.caravel.adrollup.testing.simulation.client;
 
+import com.caravel.adrollup.ingest.EventRules;
 import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Event;
-import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.testing.simulation.check.History;
@@ -21,7 +22,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -83,7 +83,7 @@ public final class IngestClient {
     maxStampDelayMs = maxDelayMs;
   }
 
-  /** Makes the sites validate advertisers before and after an append, as their HTTP route does. */
+  /** Applies the {@link EventRules} before and after an append, as the HTTP route does. */
   public void rejectPurgedAdvertisers() {
     rejectsPurgedAdvertisers = true;
   }
@@ -93,17 +93,30 @@ public final class IngestClient {
     return unresolvedBatchCount == 0 && eventsToRetry.isEmpty();
   }
 
-  private List<Event> selectAccepted(NodeEnvironment environment, List<Event> events) {
-    Set<Long> rejected =
-        rejectsPurgedAdvertisers
-            ? RetentionSettings.getRejectedAdvertisers(environment.settings())
-            : Set.of();
-    return events.stream().filter(event -> !rejected.contains(event.advertiser())).toList();
+  private List<Event> selectAccepted(Settings settings, List<Event> events) {
+    if (!rejectsPurgedAdvertisers) {
+      return events;
+    }
+    EventRules rules =
+        EventRules.create(settings, /* hasBackfillScope= */ true, simulation.getTimeMs());
+    return events.stream().filter(event -> rules.findError(1, event) == null).toList();
+  }
+
+  private boolean mayAcknowledge(Settings initial, Settings current) {
+    try {
+      if (rejectsPurgedAdvertisers) {
+        EventRules.checkRetentionUnchanged(initial, current);
+      }
+      return true;
+    } catch (ServiceException _) {
+      return false;
+    }
   }
 
   private CompletableFuture<Long> sendEvents(SimulatedNode node, SiteLog log, List<Event> sent) {
     NodeEnvironment environment = Objects.requireNonNull(node.getEnvironment());
-    List<Event> bodies = selectAccepted(environment, sent);
+    Settings settings = environment.settings();
+    List<Event> bodies = selectAccepted(settings, sent);
     if (bodies.isEmpty() && !sent.isEmpty()) {
       return CompletableFuture.failedFuture(new IOException("Every event was rejected"));
     }
@@ -129,8 +142,7 @@ public final class IngestClient {
         result
             .handle(
                 (offset, failure) -> {
-                  if (failure == null
-                      && selectAccepted(environment, bodies).size() < bodies.size()) {
+                  if (failure == null && !mayAcknowledge(settings, environment.settings())) {
                     return false;
                   } else if (failure == null) {
                     history.addSavedBatch(

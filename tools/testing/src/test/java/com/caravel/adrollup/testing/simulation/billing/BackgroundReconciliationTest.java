@@ -1,9 +1,5 @@
 package com.caravel.adrollup.testing.simulation.billing;
 
-import java.util.concurrent.CompletableFuture;
-import com.caravel.adrollup.testing.simulation.topology.SimulatedOperator;
-import com.caravel.adrollup.testing.simulation.topology.TopologyRun;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -13,11 +9,14 @@ import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
+import com.caravel.adrollup.testing.simulation.topology.SimulatedOperator;
+import com.caravel.adrollup.testing.simulation.topology.TopologyRun;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -129,7 +128,8 @@ class BackgroundReconciliationTest {
     CompletableFuture<?> split =
         SimulatedOperator.startChange(cluster, TopologyRun.drawSplit(cluster, "child"));
     client.runUntil("the children exist", () -> cluster.getNodes(NodeRole.CENTRAL).size() == 9);
-    nodes = cluster.getNodes(NodeRole.CENTRAL).stream().filter(node -> !nodes.contains(node)).toList();
+    nodes =
+        cluster.getNodes(NodeRole.CENTRAL).stream().filter(node -> !nodes.contains(node)).toList();
     nodes.getFirst().getMachine().setPaused(true);
     for (int count = 0; count < 3; count++) {
       sendBatches();
