@@ -116,18 +116,6 @@ class MultiDayTableTest {
   }
 
   @Test
-  void partitionsWhoseKeysDoNotRepeatAreNotJoined() {
-    cluster.foldEvents(
-        IntStream.range(0, DAY_COUNT * EVENTS_PER_DAY)
-            .mapToObj(index -> createEvent(index).toBuilder().setPlacement("page-" + index).build())
-            .toList());
-    sealDays(DAY_COUNT);
-
-    assertThat(listMultiDayHolders().keySet()).singleElement().asString().contains("summary");
-    assertThat(countRows(0, DAY_COUNT)).isPositive();
-  }
-
-  @Test
   void restartKeepsTheTables() {
     loadDays(DAY_COUNT);
     Map<String, List<String>> initialHolders = listMultiDayHolders();

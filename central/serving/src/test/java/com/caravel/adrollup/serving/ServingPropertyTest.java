@@ -22,7 +22,6 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -78,7 +77,6 @@ class ServingPropertyTest {
     cluster.foldEvents(
         LongStream.range(0, EVENT_COUNT)
             .mapToObj(index -> createEvent(generator, index, seed % 4 < 2, random))
-            .flatMap(event -> hasMultiDayTables ? repeatKey(event) : Stream.of(event))
             .toList());
     cluster.sealDays();
     cluster.waitForTables();
@@ -107,17 +105,6 @@ class ServingPropertyTest {
     assertThat(cluster.sumStatuses(status -> status.routing().outputCount())).isZero();
     assertThat(multiAdvertiserCount).isPositive();
     assertThat(servedCount).isGreaterThan(STEP_COUNT * QUERIES_PER_STEP / 4);
-  }
-
-  /** Only days whose keys repeat are joined. */
-  private static Stream<Event> repeatKey(Event event) {
-    long timeMs = event.eventTimeMs() ^ (1 << 20);
-    return Stream.of(
-        event,
-        event.toBuilder()
-            .setEventId(event.eventId() + "-repeated")
-            .setEventTimeMs(Math.clamp(timeMs, START_MS, END_MS - 1))
-            .build());
   }
 
   static EventGenerator createGenerator(int seed) {

@@ -2,6 +2,7 @@ package com.caravel.adrollup.serving.lifecycle;
 
 import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.serving.placement.TableSlot;
+import com.caravel.adrollup.serving.table.Section;
 import com.caravel.adrollup.serving.table.TableFile;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -23,25 +24,10 @@ record MultiDayLayout(List<DayLayout> days) implements TableLayout {
   /** Few reports read older days, and the disk space then does not grow with the history. */
   private static final long MAX_AGE_MS = 32 * TableKey.DAY_MS;
 
-  /**
-   * With this many keys for each event of a day, eight days have three quarters of their days'
-   * keys, and scans gain about nothing: see journal/serving-spans.md.
-   */
-  private static final double MAX_KEYS_PER_EVENT = 0.75;
-
-  /**
-   * Returns whether a large advertiser's {@code table} can be part of a multi-day table, and has
-   * keys that repeat. All builds of the same rows agree on that.
-   */
+  /** Returns whether a multi-day table can be joined from {@code table}. */
   static boolean isJoinable(TableFile table, TableManifest manifest) {
-    return manifest.id().key().slot().advertiser() != TableSlot.ALL_ADVERTISERS
-        && manifest.omittedDimensions().isEmpty()
-        && table.listSections(null).stream()
-            .allMatch(
-                section ->
-                    !section.hasCoarseSums()
-                        && (double) table.readRollups(section).getFirst().keyCount()
-                            <= MAX_KEYS_PER_EVENT * (double) section.eventCount());
+    return manifest.omittedDimensions().isEmpty()
+        && table.listSections(null).stream().noneMatch(Section::hasCoarseSums);
   }
 
   /** Returns the layouts of the recent spans of {@code dayCount} days that all have a layout. */

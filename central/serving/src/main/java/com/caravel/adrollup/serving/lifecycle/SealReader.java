@@ -45,8 +45,8 @@ final class SealReader {
   private static final double SUMMARY_BYTES_PER_EVENT = 4;
   private static final double PARTITION_BYTES_PER_EVENT = 6;
 
-  /** Keys repeat in a multi-day table, and its reports are the costly ones. */
-  private static final double MULTI_DAY_BUDGET_FACTOR = 2;
+  /** A multi-day partition serves the costliest reports: see journal/serving-spans.md. */
+  private static final double MULTI_DAY_PARTITION_BYTES_PER_EVENT = 12;
 
   /** An open day's rows are built several times, and each table is read only briefly. */
   private static final int OPEN_DAY_BUDGET_DIVISOR = 2;
@@ -323,8 +323,8 @@ final class SealReader {
             MemoryBudget.TABLE_BUILDS.getBytes(),
             (int) Math.min(TupleList.MAX_BYTES, heapBytes / HEAP_BYTES_PER_DICTIONARY_BYTE))
         .withBytesPerEvent(
-            key.isMultiDay()
-                ? bytesPerEvent * MULTI_DAY_BUDGET_FACTOR
+            key.isMultiDay() && !key.slot().isSummary()
+                ? MULTI_DAY_PARTITION_BYTES_PER_EVENT
                 : bytesPerEvent / (key.saved().isSealed() ? 1 : OPEN_DAY_BUDGET_DIVISOR));
   }
 }
