@@ -2,6 +2,7 @@ package com.caravel.adrollup.transport;
 
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 
 /** The nodes that may call an endpoint. */
@@ -19,12 +20,7 @@ public enum Access {
 
   boolean allows(Topology topology, NodeSpec caller, String receiverName) {
     return switch (this) {
-      case GROUP_PEER ->
-          topology.groups().stream()
-              .anyMatch(
-                  group ->
-                      group.nodes().contains(caller.name())
-                          && group.nodes().contains(receiverName));
+      case GROUP_PEER -> areInOneGroup(topology, caller.name(), receiverName);
       case CENTRAL -> caller.role() == NodeRole.CENTRAL;
       case GROUP_PEER_OR_CENTRAL ->
           CENTRAL.allows(topology, caller, receiverName)
@@ -32,5 +28,14 @@ public enum Access {
       case CURRENT_OR_RETIRED_SITE -> caller.role() == NodeRole.SITE;
       case ANY_NODE -> true;
     };
+  }
+
+  private static boolean areInOneGroup(Topology topology, String firstName, String secondName) {
+    for (SiteGroup group : topology.groups()) {
+      if (group.nodes().contains(firstName) && group.nodes().contains(secondName)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -26,10 +26,18 @@ public record Endpoint<Q, R>(
   <T> ByteBuffer encodeBody(Class<T> type, Object body) {
     return isBinary
         ? BinaryCodec.of(type).encodeValue(type.cast(body))
-        : ByteBuffer.wrap(Json.toBytes(body));
+        : ByteBuffer.wrap(
+            body instanceof RepeatedBody repeated
+                ? RepeatedBodyCache.encodeBody(repeated)
+                : Json.toBytes(body));
   }
 
   <T> T decodeBody(Class<T> type, ByteBuffer bytes) throws IOException {
-    return isBinary ? BinaryCodec.of(type).decodeValue(bytes) : Json.readMessage(bytes, type);
+    if (isBinary) {
+      return BinaryCodec.of(type).decodeValue(bytes);
+    }
+    return RepeatedBody.class.isAssignableFrom(type)
+        ? RepeatedBodyCache.decodeBody(bytes, type)
+        : Json.readMessage(bytes, type);
   }
 }

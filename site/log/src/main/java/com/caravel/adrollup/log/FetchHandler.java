@@ -61,6 +61,9 @@ final class FetchHandler implements Handler<FetchRequest, Empty> {
 
   /** Resumes the long polls for which stream now has records. */
   void notifyWaiters(StreamId stream) {
+    if (waiters.isEmpty()) {
+      return;
+    }
     List<Waiter> ready =
         waiters.stream()
             .filter(

@@ -5,6 +5,7 @@ import com.caravel.adrollup.log.LogProtocol.InventoryResponse;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Endpoint;
+import com.caravel.adrollup.transport.RepeatedBody;
 
 /** The operations that only the nodes of one site group call on each other. */
 final class PeerProtocol {
@@ -20,7 +21,7 @@ final class PeerProtocol {
 
   private PeerProtocol() {}
 
-  record ReplicateRequest(StreamId stream, long epoch) {}
+  record ReplicateRequest(StreamId stream, long epoch) implements RepeatedBody {}
 
-  record ReplicateResponse(long epoch) {}
+  record ReplicateResponse(long epoch) implements RepeatedBody {}
 }

@@ -199,8 +199,8 @@ final class PeerReplicator {
   }
 
   private List<LogRecord> filterPending(List<LogRecord> records) {
-    return records.stream()
-        .filter(record -> pendingRecords.containsKey(record.getOffset()))
-        .toList();
+    List<LogRecord> pending = new ArrayList<>(records);
+    pending.removeIf(record -> !pendingRecords.containsKey(record.getOffset()));
+    return pending;
   }
 }

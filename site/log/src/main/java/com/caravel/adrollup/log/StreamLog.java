@@ -11,6 +11,7 @@ import com.caravel.adrollup.transport.SerialExecutor;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -173,10 +174,8 @@ final class StreamLog {
   }
 
   private CompletableFuture<Void> commitQueuedRecords() {
-    List<LogRecord> records =
-        queuedRecords.values().stream()
-            .filter(record -> findSegment(record.getOffset()) == null)
-            .toList();
+    List<LogRecord> records = new ArrayList<>(queuedRecords.values());
+    records.removeIf(record -> findSegment(record.getOffset()) != null);
     queuedRecords.clear();
     nextCommit = null;
     return SerialExecutor.applyInOrder(
@@ -232,8 +231,10 @@ final class StreamLog {
   }
 
   private CompletableFuture<Void> sealFiles(Predicate<OpenFile> predicate) {
+    List<OpenFile> selected = new ArrayList<>(openFilesByStart.values());
+    selected.removeIf(predicate.negate());
     return SerialExecutor.applyInOrder(
-        openFilesByStart.values().stream().filter(predicate).toList(),
+        selected,
         openFile -> {
           Segment segment = getSegment(openFile);
           return environment

@@ -108,11 +108,13 @@ final class StreamWriter {
       return LogErrors.createOverloaded(environment.nodeName(), unwrittenBytes, maxPendingBytes);
     }
     Collection<PeerReplicator> replicators = replicatorsByPeer.values();
-    return replicators.stream().allMatch(PeerReplicator::isUnavailable)
-        ? LogErrors.createNoQuorum(
-            environment.nodeName(),
-            replicators.stream().map(PeerReplicator::describeFailure).toList())
-        : null;
+    for (PeerReplicator replicator : replicators) {
+      if (!replicator.isUnavailable()) {
+        return null;
+      }
+    }
+    return LogErrors.createNoQuorum(
+        environment.nodeName(), replicators.stream().map(PeerReplicator::describeFailure).toList());
   }
 
   long getAcknowledgedBatchCount() {

@@ -239,10 +239,8 @@ final class WatermarkBound {
 
   /** Returns both peers' bounds, or none unless both have caught up and recently reported one. */
   private List<PeerBound> listRecentPeerBounds() {
-    List<PeerBound> peerBounds =
-        listPeerBoundsWithin(MAX_RECENT_PEER_AGE_MS).stream()
-            .filter(peer -> peer.caughtUp() && peer.boundMs() > 0)
-            .toList();
+    List<PeerBound> peerBounds = listPeerBoundsWithin(MAX_RECENT_PEER_AGE_MS);
+    peerBounds.removeIf(peer -> !peer.caughtUp() || peer.boundMs() <= 0);
     return peerBounds.size() == peerNames.size() ? peerBounds : List.of();
   }
 
@@ -285,9 +283,9 @@ final class WatermarkBound {
 
   private List<PeerBound> listPeerBoundsWithin(long ageMs) {
     long oldestMs = environment.clock().getMonotonicMs() - ageMs;
-    return boundsByPeer.values().stream()
-        .filter(peer -> peer.requestMonotonicMs() >= oldestMs)
-        .toList();
+    List<PeerBound> peerBounds = new ArrayList<>(boundsByPeer.values());
+    peerBounds.removeIf(peer -> peer.requestMonotonicMs() < oldestMs);
+    return peerBounds;
   }
 
   private long computeMinEventTimeMs(long boundMs) {

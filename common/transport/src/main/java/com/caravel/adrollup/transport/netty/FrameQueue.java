@@ -37,7 +37,10 @@ final class FrameQueue {
 
   /** Queues a request or response, or throws if it is too large or the queue is already full. */
   Entry addMessage(Frame.Type type, long requestId, List<ByteBuffer> content) throws IOException {
-    long length = content.stream().mapToLong(ByteBuffer::remaining).sum();
+    long length = 0;
+    for (ByteBuffer part : content) {
+      length += part.remaining();
+    }
     if (length > Frame.MAX_CONTENT_BYTES) {
       throw new IOException(
           "Message has %d bytes, but the limit is %d".formatted(length, Frame.MAX_CONTENT_BYTES));
