@@ -4,16 +4,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Tests a {@link GroupHash} against a {@link GroupSelection}. Immutable. */
 public final class HashPredicate {
-  private static final int FILTER_BITS_PER_HASH = 64;
+  private static final int FILTER_BITS_PER_HASH = 32;
 
   private final int hashStart;
   private final int hashCount;
   private final LongIndex hashes = new LongIndex();
 
-  /** Rejects most other hashes without a cache miss. */
+  /** Has two bits of each hash in one word, and so rejects over 98% of other hashes. */
   private final long[] filter;
 
-  private final int filterMask;
+  
   private final @Nullable HashFilter scopeFilter;
 
   public HashPredicate(GroupSelection selection) {
@@ -21,11 +21,10 @@ public final class HashPredicate {
     scopeFilter = encodedFilter.isEmpty() ? null : new HashFilter(encodedFilter);
     hashStart = selection.hashStart();
     hashCount = selection.hashEnd() - hashStart;
-    filterMask = Integer.highestOneBit(selection.hashes().size() + 1) * FILTER_BITS_PER_HASH - 1;
-    filter = new long[filterMask / Long.SIZE + 1];
+    filter = new long[selection.hashes().size() / (Long.SIZE / FILTER_BITS_PER_HASH) + 1];
     for (int hash : selection.hashes()) {
       var _ = hashes.internKey(hash);
-      filter[(hash & filterMask) >>> 6] |= 1L << hash;
+      filter[findWord(hash)] |= (1L << hash) | (1L << (hash >>> 6));
     }
   }
 
@@ -39,6 +38,21 @@ public final class HashPredicate {
 
   /** Sets {@code matches[i]} to 1 if {@code values[i]} is accepted, or else to 0. */
   public void matchHashes(int[] values, int count, int[] matches) {
+    matchRangeAndScope(values, count, matches);
+    for (int start = 0; start < count && hashes.size() > 0; start += Long.SIZE) {
+      retainListedHashes(values, start, Math.min(count, start + Long.SIZE), matches);
+    }
+  }
+
+  /** Works like {@link #matchHashes} with fewer cache misses, but accepts a few unlisted hashes. */
+  public void matchHashesLoosely(int[] values, int count, int[] matches) {
+    matchRangeAndScope(values, count, matches);
+    for (int row = 0; row < count && hashes.size() > 0; row++) {
+      matches[row] &= (int) readFilterBit(values[row]);
+    }
+  }
+
+  private void matchRangeAndScope(int[] values, int count, int[] matches) {
     int hashEnd = hashStart + hashCount;
     for (int row = 0; row < count; row++) {
       matches[row] = (~(values[row] - hashStart) & (values[row] - hashEnd)) >>> (Integer.SIZE - 1);
@@ -46,11 +60,8 @@ public final class HashPredicate {
     if (scopeFilter != null) {
       for (int row = 0; row < count; row++) {
         matches[row] &= scopeFilter.matchHash(values[row]);
-      }
-    }
-    for (int start = 0; start < count && hashes.size() > 0; start += Long.SIZE) {
-      retainListedHashes(values, start, Math.min(count, start + Long.SIZE), matches);
-    }
+}
+}
   }
 
   /** Tests the filter without branches, since its result is unpredictable where rows often pass. */
@@ -67,6 +78,11 @@ public final class HashPredicate {
   }
 
   private long readFilterBit(int hash) {
-    return (filter[(hash & filterMask) >>> 6] >>> hash) & 1;
+    long word = filter[findWord(hash)];
+    return (word >>> hash) & (word >>> (hash >>> 6)) & 1;
+  }
+
+  private int findWord(int hash) {
+    return (int) ((Integer.toUnsignedLong(hash * 0x9E3779B1) * filter.length) >>> Integer.SIZE);
   }
 }

@@ -157,10 +157,15 @@ public final class LongIndex {
   private void growTable(int keyCount) {
     keys = Arrays.copyOf(keys, Integer.highestOneBit(keyCount - 1) * 2);
     slots = new int[Math.multiplyExact(keys.length, SLOTS_PER_KEY)];
-    int previousSize = size;
-    size = 0;
-    for (int index = 0; index < previousSize; index++) {
-      var _ = probeKey(keys[index]);
+    int[] table = slots;
+    int mask = table.length - 1;
+    // The keys are distinct, so none is compared.
+    for (int index = 0; index < size; index++) {
+      int slot = hashKey(keys[index]) & mask;
+      while (table[slot] != 0) {
+        slot = (slot + 1) & mask;
+      }
+      table[slot] = index + 1;
     }
   }
 }

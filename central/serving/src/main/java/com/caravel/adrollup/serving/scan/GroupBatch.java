@@ -44,7 +44,7 @@ final class GroupBatch {
       for (int row = 0; row < rowCount; row++) {
         hashes[row] = GroupHash.finishHash(hashes[row]);
       }
-      predicate.matchHashes(hashes, rowCount, offsets);
+      predicate.matchHashesLoosely(hashes, rowCount, offsets);
       keptCount = 0;
       for (int row = 0; row < rowCount; row++) {
         valueIndexes[keptCount] = valueIndexes[row];
@@ -65,7 +65,18 @@ final class GroupBatch {
     }
   }
 
-  /** Works like the other overload, for the values of a block's column from row {@code start}. */
+  /** Adds to two columns, with one visit of each group. */
+  void addValuePairs(GroupTable groups, int firstColumn, long[] firstValues, int secondColumn, long[] secondValues) {
+    long[] sums = groups.getSums();
+    for (int row = 0; row < count; row++) {
+      int offset = offsets[row];
+      int index = valueIndexes[row];
+      sums[offset + firstColumn] += firstValues[index];
+      sums[offset + secondColumn] += secondValues[index];
+    }
+  }
+
+  /** Works like {@link #addValues(GroupTable, int, long[])}, for the values of a block's column from row {@code start}. */
   void addValues(GroupTable groups, int column, Block block, int blockColumn, int start) {
     long[] sums = groups.getSums();
     for (int row = 0; row < count; row++) {

@@ -113,7 +113,7 @@ final class GroupCollector {
         continue;
       }
       table.decodeGroup(group, classes);
-      if (!current.excludesGroup(classes, sums, offset) && isInKeyRanges(classes, sums)) {
+      if (!current.excludesGroup(classes, sums, offset) && isInKeyRanges(classes, sums) && hasListedHash(classes)) {
         batch.addGroup(classes, sums, offset);
         if (batch.size() == batchSize) {
           addBatch(batch);
@@ -176,6 +176,13 @@ final class GroupCollector {
       isPresent = conditionReaders[index].satisfiesCondition(conditions[index], sums, offset);
     }
     return isPresent;
+  }
+
+  /** The leaves' scanners test a list of hashes only loosely. */
+  private boolean hasListedHash(int[] classes) {
+    return plan.hashPredicate == null
+        || plan.selection.hashes().isEmpty()
+        || plan.hashPredicate.acceptsHash(plan.hasher.hashGroup(classes));
   }
 
   private boolean isInKeyRanges(int[] classes, long[] sums) {

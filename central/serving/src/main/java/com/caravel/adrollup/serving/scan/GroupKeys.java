@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.scan;
 
+import com.caravel.adrollup.serving.dictionary.ColumnValues;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.model.query.GroupKey;
@@ -142,15 +143,13 @@ final class GroupKeys {
     return classes;
   }
 
-  /** For each of the first {@code count} rows, adds its code's terms of the {@link GroupHash}. */
-  void addHashes(int component, int[] codes, int[] rows, int count, int[] hashes) {
+  /** Returns the sum of the terms of the {@link GroupHash} that a component's code has. */
+  int sumHashTerms(int component, int code) {
+    int sum = 0;
     for (int keyIndex : keyIndexes[component]) {
-      int[] ranks = columns[keyIndex].values().getRanksByCode();
-      int[] terms = columns[keyIndex].values().getHashes();
-      int multiplier = GroupHash.getMultiplier(keyIndex);
-      for (int position = 0; position < count; position++) {
-        hashes[rows[position]] += terms[ranks[codes[rows[position]]]] * multiplier;
-      }
+      ColumnValues values = columns[keyIndex].values();
+      sum += values.getHashes()[values.getRanksByCode()[code]] * GroupHash.getMultiplier(keyIndex);
     }
+    return sum;
   }
 }

@@ -33,7 +33,8 @@ final class GroupTable {
 
   private LongIndex index = new LongIndex();
   private long[] sums = new long[0];
-  private int denseSize;
+  private int[] prefixNumbers = new int[0];
+private int denseSize;
 
   /** The most keys that {@link #index} has had. */
   private int indexCapacity;
@@ -111,8 +112,14 @@ final class GroupTable {
   /** Extends {@code keys}, which have the earlier components, by {@code classes} of the next. */
   void appendComponent(int component, int[] classes, int count, long[] keys) {
     LongIndex prefix = prefixes[component];
-    for (int row = 0; prefix != null && row < count; row++) {
-      keys[row] = prefix.internKey(keys[row]);
+    if (prefix != null) {
+      if (prefixNumbers.length < count) {
+        prefixNumbers = new int[count];
+      }
+      prefix.internKeys(keys, count, prefixNumbers);
+      for (int row = 0; row < count; row++) {
+        keys[row] = prefixNumbers[row];
+      }
     }
     long radix = classCounts[component];
     int minClass = minClasses[component];
@@ -178,6 +185,7 @@ final class GroupTable {
         keys[row] = other.isDense() ? start + row : other.index.getKey(start + row);
       }
       findOffsets(keys, count, offsets);
+      // The first column's cache misses overlap, and bring in the others.
       for (int column = 0; column < stride; column++) {
         for (int row = 0; row < count; row++) {
           sums[offsets[row] + column] += other.sums[(start + row) * stride + column];

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.scan;
 
+import java.util.stream.IntStream;
 import com.caravel.adrollup.serving.dictionary.Translation;
 import com.caravel.adrollup.serving.table.Leaf;
 import com.caravel.adrollup.serving.table.TableSpec;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys and runs of cells of one leaf that a report still needs. Not thread-safe. */
 final class KeySelection {
+private static final int[] ALL_INDEXES = IntStream.range(0, Leaf.MAX_KEY_COUNT).toArray();
+
   /** The first {@link #count} elements are the indexes of the selected keys, in any order. */
   final int[] indexes = new int[Leaf.MAX_KEY_COUNT];
 
@@ -53,9 +56,7 @@ final class KeySelection {
 
   void selectAllKeys() {
     count = leaf.getKeyCount();
-    for (int key = 0; key < count; key++) {
-      indexes[key] = key;
-    }
+    System.arraycopy(ALL_INDEXES, 0, indexes, 0, count);
   }
 
   /** Returns whether a loop over all keys of the leaf is faster than one over the selected ones. */

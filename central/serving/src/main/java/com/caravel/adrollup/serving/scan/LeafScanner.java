@@ -134,23 +134,19 @@ final class LeafScanner {
     }
     series.hashPredicate = null;
     if (plan.hashPredicate != null && selection.count > 0) {
-      hashKeys(keys, plan.hashPredicate);
+      hashKeys(plan, plan.hashPredicate);
     }
   }
 
   /**
    * Computes the keys' hash terms. Without a time key they decide, and else the rows are tested.
    */
-  private void hashKeys(GroupKeys keys, HashPredicate predicate) {
+  private void hashKeys(ScanPlan plan, HashPredicate predicate) {
+GroupKeys keys = plan.keys;
     int[] keyHashes = series.keyHashes;
     Arrays.fill(keyHashes, 0, leaf.getKeyCount(), 0);
     for (int component = 0; component < keys.getTimeComponent(); component++) {
-      keys.addHashes(
-          component,
-          selection.getCodes(keys.axes[component]),
-          selection.indexes,
-          selection.count,
-          keyHashes);
+      plan.hasher.addTerms(component, selection, leaf.getKeyCount(), keyHashes);
     }
     if (keys.keyIndexes[keys.getTimeComponent()].length > 0) {
       series.hashPredicate = predicate;
@@ -159,7 +155,7 @@ final class LeafScanner {
     for (int position = 0; position < selection.count; position++) {
       classes[position] = GroupHash.finishHash(keyHashes[selection.indexes[position]]);
     }
-    predicate.matchHashes(classes, selection.count, matches);
+    predicate.matchHashesLoosely(classes, selection.count, matches);
     selection.retainKeys(matches);
   }
 
@@ -219,9 +215,7 @@ final class LeafScanner {
       Arrays.fill(series.cellTimes, previousEnd, start, -1);
       Arrays.fill(series.cellTimes, start, end, code - groups.getMinClass(timeComponent));
       if (series.hashPredicate != null) {
-        int[] hash = new int[1];
-        plan.keys.addHashes(timeComponent, new int[] {code}, new int[1], 1, hash);
-        Arrays.fill(series.cellHashes, start, end, hash[0]);
+        Arrays.fill(series.cellHashes, start, end, plan.hasher.getTerm(timeComponent, code));
       }
       previousEnd = end;
     }

@@ -44,6 +44,7 @@ final class ScanPlan {
   final List<Cutoff> keyRanges = new ArrayList<>();
 
   final @Nullable HashPredicate hashPredicate;
+final GroupHasher hasher;
 
   /** The leading fields of the total order that have sort values. */
   final SortField[] order;
@@ -68,7 +69,8 @@ final class ScanPlan {
             .compileFilter(selection.scope());
     hashPredicate = selection.restrictsHashes() ? new HashPredicate(selection) : null;
 
-    Set<Metric> sums = new TreeSet<>(Set.of(Metric.EVENTS));
+    hasher = new GroupHasher(keys, hashPredicate == null ? 0 : Source.estimateRowCount(sources));
+Set<Metric> sums = new TreeSet<>(Set.of(Metric.EVENTS));
     sums.addAll(query.getRequiredSums());
     sums.addAll(selection.scope().nonZeroSums());
     List<PartialResult> deltaRows = DeltaRows.selectRows(deltas, query, selection, sums);

@@ -43,6 +43,7 @@ final class SeriesScanner {
   private final Block checkpoint = new Block();
   private final int[] positions = new int[Leaf.MAX_CHUNK_ENTRY_COUNT];
   private final long[] values = new long[Leaf.MAX_CHUNK_ENTRY_COUNT];
+private final long[] pendingValues = new long[Leaf.MAX_CHUNK_ENTRY_COUNT];
 
   /** By stored sum, each key's total in the current run. All are 0 between runs. */
   private long[][] keySums = new long[0][];
@@ -184,6 +185,8 @@ final class SeriesScanner {
       batch.hashes[row] = keyHashes[position & keyMask] + cellHashes[position >>> bits];
     }
     count = batch.findGroups(groups, count, hashPredicate);
+    // The column of the groups to which the pending values belong, or -1.
+    int pendingTarget = -1;
     for (int sum = 0; sum < targets.length && count > 0; sum++) {
       int column = Leaf.FIRST_SUM_COLUMN + sum;
       if (targets[sum] < 0 || entries.isZero(column)) {
@@ -191,10 +194,17 @@ final class SeriesScanner {
       }
       if (count * SPARSE_READ_DIVISOR < end - start && !entries.hasExceptions(column)) {
         batch.addValues(groups, targets[sum], entries, column, start);
+      } else if (pendingTarget < 0) {
+        entries.readLongs(column, start, end - start, pendingValues);
+        pendingTarget = targets[sum];
       } else {
         entries.readLongs(column, start, end - start, values);
-        batch.addValues(groups, targets[sum], values);
+        batch.addValuePairs(groups, pendingTarget, pendingValues, targets[sum], values);
+        pendingTarget = -1;
       }
+    }
+    if (pendingTarget >= 0) {
+      batch.addValues(groups, pendingTarget, pendingValues);
     }
   }
 
