@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +65,74 @@ class GroupExchangeTest {
     cluster.simulation.runFor(ServingCluster.ROUND_MS);
     assertThat(cluster.sumStatuses(status -> status.routing().restartCount())).isZero();
     assertThat(cluster.sumStatuses(status -> status.routing().outputCount())).isZero();
+  }
+
+  @Test
+  void holdersCountDistinctValuesInOneScan() {
+    ServingCluster cluster = createCluster(ServingCluster.SETTINGS.with("max_result_rows", "1000"));
+    correctEvents(cluster);
+
+    for (long advertiser : List.of(LARGE, SMALL)) {
+      for (String keys : List.of("", "country", "creative", "day campaign", "publisher")) {
+        for (String dimension : List.of("publisher", "placement", "creative", "country")) {
+          ObjectNode request = createDistinctRequest(advertiser, keys, dimension, END_MS - 1);
+          if (random.nextBoolean()) {
+            request.put("limit", 5);
+          }
+          JsonNode answer = runRequest(cluster, request);
+          assertThat(ServingCluster.countServingRows(answer)).isPositive();
+          assertThat((Object) answer.get("rows"))
+              .as("%s", request)
+              .isEqualTo(
+                  runRequest(cluster, request.deepCopy().put("source", "shards")).get("rows"));
+        }
+      }
+    }
+
+    // The second report has 1,500 groups, which would pass through the coordinator in several
+    // ranges.
+    long firstScanCount = countScans(cluster);
+    var _ = runRequest(cluster, createDistinctRequest(LARGE, "", "publisher", SEALED_END_MS));
+    long fewGroupScanCount = countScans(cluster) - firstScanCount;
+    var _ =
+        runRequest(cluster, createDistinctRequest(LARGE, "country", "publisher", SEALED_END_MS));
+    assertThat(countScans(cluster)).isEqualTo(firstScanCount + 2 * fewGroupScanCount);
+    cluster.simulation.runFor(ServingCluster.ROUND_MS);
+    assertThat(cluster.sumStatuses(status -> status.routing().restartCount())).isZero();
+    assertThat(cluster.sumStatuses(status -> status.routing().outputCount())).isZero();
+  }
+
+  private static JsonNode runRequest(ServingCluster cluster, ObjectNode request) {
+    return ServingCluster.formatReport(
+        cluster.simulation.await(
+            cluster
+                .getNode(COORDINATOR)
+                .queries()
+                .execute(ReportQueryParser.parseQuery(request.toString()))));
+  }
+
+  private static long countScans(ServingCluster cluster) {
+    return cluster.sumStatuses(status -> status.routing().scanCount());
+  }
+
+  private static ObjectNode createDistinctRequest(
+      long advertiser, String keys, String dimension, long toMs) {
+    ObjectNode request =
+        Json.MAPPER
+            .createObjectNode()
+            .put("advertiser", advertiser)
+            .put("from", START_MS)
+            .put("to", toMs);
+    Stream.of(keys.split(" ", -1))
+        .filter(key -> !key.isEmpty())
+        .forEach(request.putArray("group_by")::add);
+    request
+        .putArray("metrics")
+        .add("impressions")
+        .addObject()
+        .put("name", "values")
+        .put("distinct", dimension);
+    return request;
   }
 
   @Test

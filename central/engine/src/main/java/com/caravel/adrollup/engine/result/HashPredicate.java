@@ -13,7 +13,6 @@ public final class HashPredicate {
   /** Has two bits of each hash in one word, and so rejects over 98% of other hashes. */
   private final long[] filter;
 
-  
   private final @Nullable HashFilter scopeFilter;
 
   public HashPredicate(GroupSelection selection) {
@@ -60,8 +59,8 @@ public final class HashPredicate {
     if (scopeFilter != null) {
       for (int row = 0; row < count; row++) {
         matches[row] &= scopeFilter.matchHash(values[row]);
-}
-}
+      }
+    }
   }
 
   /** Tests the filter without branches, since its result is unpredictable where rows often pass. */

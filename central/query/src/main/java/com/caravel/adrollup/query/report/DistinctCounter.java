@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -56,11 +58,19 @@ record DistinctCounter(GroupReader reader, ReportQuery query) {
             .build();
     long[] counts = new long[rows.getRowCount()];
     long[] previousCounts = new long[rows.getRowCount()];
-    return reader
-        .forEachBatch(
-            valueQuery,
-            batch ->
-                countValues(rows, GroupTable.fromRows(valueQuery, batch), counts, previousCounts))
+    Consumer<PartialResult> batchConsumer =
+        batch ->
+            countValues(
+                rows, GroupTable.fromRows(valueQuery, batch), Long::signum, counts, previousCounts);
+    return (mayCountAtSources(rows.current(), key)
+            ? reader.countGroups(
+                valueQuery,
+                rows.getRowCount(),
+                totals ->
+                    countValues(
+                        rows, new GroupTable(totals, null), count -> count, counts, previousCounts),
+                batchConsumer)
+            : reader.forEachBatch(valueQuery, batchConsumer))
         .thenApply(
             stats -> {
               GroupTable table = rows.addSums(presentSums, metric, counts, previousCounts);
@@ -70,8 +80,28 @@ record DistinctCounter(GroupReader reader, ReportQuery query) {
             });
   }
 
+  /** Returns whether the values' groups, without key, are just the report's rows. */
+  private boolean mayCountAtSources(PartialResult rows, GroupKey key) {
+    boolean hasOneFilteredKey =
+        rows.getRowCount() <= MAX_FILTERED_ROW_COUNT
+            && query.groupBy().size() == 1
+            && query.getGroupDimensions().size() == 1;
+    return query.options().comparisonRange() == null
+        && !query.groupBy().contains(key)
+        && (hasAllGroups(rows) || hasOneFilteredKey);
+  }
+
+  private boolean hasAllGroups(PartialResult rows) {
+    return !rows.isTruncated() && query.having().isEmpty();
+  }
+
+  /** valueCounts maps the {@code events} of one of values to the number of values it stands for. */
   private void countValues(
-      GroupTable rows, GroupTable values, long[] counts, long[] previousCounts) {
+      GroupTable rows,
+      GroupTable values,
+      LongUnaryOperator valueCounts,
+      long[] counts,
+      long[] previousCounts) {
     List<Integer> keyIndexes = IntStream.range(0, query.groupBy().size()).boxed().toList();
     // Merged rows are numbered in order of first occurrence, so the report's rows keep theirs.
     ResultMerger merger =
@@ -85,7 +115,7 @@ record DistinctCounter(GroupReader reader, ReportQuery query) {
     for (int value = 0; value < values.getRowCount(); value++) {
       int row = merger.getMergedRow(counts.length + value);
       if (row < counts.length) {
-        counts[row] += Long.signum(events.getLong(value));
+        counts[row] += valueCounts.applyAsLong(events.getLong(value));
         previousCounts[row] +=
             previousEvents == null ? 0 : Long.signum(previousEvents.getLong(value));
       }
@@ -94,8 +124,7 @@ record DistinctCounter(GroupReader reader, ReportQuery query) {
 
   private Filter restrictFilter(PartialResult rows) {
     Filter filter = query.filter();
-    if (rows.getRowCount() > MAX_FILTERED_ROW_COUNT
-        || (!rows.isTruncated() && query.having().isEmpty())) {
+    if (rows.getRowCount() > MAX_FILTERED_ROW_COUNT || hasAllGroups(rows)) {
       return filter;
     }
     for (Dimension dimension : query.getGroupDimensions()) {

@@ -55,15 +55,49 @@ record GroupReader(ReportComposer composer, ClusterSession session) {
             rangeQueries.stream()
                 .map(part -> composer.planner().planSources(part, session))
                 .toList())
+        .thenCompose(sources -> visitSources(query, sources, consumer, alternative));
+  }
+
+  /**
+   * Passes {@link GroupSources#countAtSources} of query, which has no comparison, to countConsumer,
+   * or else its groups to batchConsumer like {@link #forEachBatch}.
+   */
+  CompletableFuture<ScanStats> countGroups(
+      ReportQuery query,
+      int rowCount,
+      Consumer<PartialResult> countConsumer,
+      Consumer<PartialResult> batchConsumer) {
+    return composer
+        .planner()
+        .planSources(query, session)
+        .thenCompose(GroupSources::prepareSearch)
         .thenCompose(
-            sources -> {
-              int sourceCount = sources.stream().mapToInt(GroupSources::getSourceCount).sum();
-              int rowCount = Math.ceilDiv(getBatchRowCount(), sourceCount);
-              Deque<GroupSelection> ranges =
-                  new ArrayDeque<>(
-                      List.of(GroupSelection.ofHashRange(0, GroupHash.LIMIT, rowCount)));
-              return visitRanges(query, sources, ranges, consumer, alternative);
-            });
+            sources ->
+                sources
+                    .countAtSources(rowCount)
+                    .thenCompose(
+                        counts ->
+                            counts.isEmpty()
+                                ? visitSources(
+                                    query, List.of(sources), batchConsumer, NO_ALTERNATIVE)
+                                : getEngine()
+                                    .runTask(
+                                        () -> {
+                                          countConsumer.accept(counts.get());
+                                          return counts.get().getStats();
+                                        })));
+  }
+
+  private CompletableFuture<ScanStats> visitSources(
+      ReportQuery query,
+      List<GroupSources> sources,
+      Consumer<PartialResult> consumer,
+      Alternative alternative) {
+    int sourceCount = sources.stream().mapToInt(GroupSources::getSourceCount).sum();
+    int rowCount = Math.ceilDiv(getBatchRowCount(), sourceCount);
+    Deque<GroupSelection> ranges =
+        new ArrayDeque<>(List.of(GroupSelection.ofHashRange(0, GroupHash.LIMIT, rowCount)));
+    return visitRanges(query, sources, ranges, consumer, alternative);
   }
 
   /** Returns the most rows that an answer may have. */

@@ -1,6 +1,8 @@
 package com.caravel.adrollup.query.report;
 
 import com.caravel.adrollup.engine.gather.ShardFetcher;
+import com.caravel.adrollup.engine.result.PartialResult;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -13,6 +15,15 @@ public interface GroupSources extends ShardFetcher {
   /** Returns the same events as the sources that suit a search best. Call it before any round. */
   default CompletableFuture<GroupSources> prepareSearch() {
     return CompletableFuture.completedFuture(this);
+  }
+
+  /**
+   * For each of the about {@code rowCount} combinations of all keys but the last, returns the
+   * number of groups as {@code events}. It declines, without a call, unless the nodes that have
+   * most of the events can count their groups in place.
+   */
+  default CompletableFuture<Optional<PartialResult>> countAtSources(int rowCount) {
+    return CompletableFuture.completedFuture(Optional.empty());
   }
 
   /** Returns true if the only source can run the whole search, in {@link #finishAtSources}. */

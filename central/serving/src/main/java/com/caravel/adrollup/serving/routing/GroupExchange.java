@@ -3,7 +3,10 @@ package com.caravel.adrollup.serving.routing;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
+import com.caravel.adrollup.engine.result.ResultMerger;
+import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.result.Subquery;
+import com.caravel.adrollup.query.report.GroupSources;
 import com.caravel.adrollup.query.session.ClusterSession;
 import com.caravel.adrollup.serving.exchange.Chunk;
 import com.caravel.adrollup.serving.exchange.Partitioner;
@@ -17,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -79,10 +83,36 @@ final class GroupExchange {
 
   /** Returns the rows of {@code report}, unless the primary layer's slots share its groups. */
   CompletableFuture<Optional<PartialResult>> finishOnHolders(Subquery report, int maxRowCount) {
+    GroupSelection selection = report.selectReport(maxRowCount);
+    return runOnHolders(
+        report,
+        report.query().limit(),
+        (passIndex, ranges) ->
+            finishRanges(chooseAction(report, ranges), selection, passIndex, ranges),
+        parts -> ResultFinisher.combineDisjointReports(report.query(), parts, maxRowCount));
+  }
+
+  /** See {@link GroupSources#countAtSources}. */
+  CompletableFuture<Optional<PartialResult>> countOnHolders(int rowCount) {
+    Subquery groups = TablePlan.addEventCount(new Subquery(plan.query));
+    GroupSelection selection = groups.selectAllGroups(Integer.MAX_VALUE, List.of());
+    return runOnHolders(
+        groups,
+        rowCount,
+        (passIndex, ranges) -> finishRanges(Action.COUNT_GROUPS, selection, passIndex, ranges),
+        parts -> ResultMerger.mergeResults(parts).withStats(ScanStats.sumStats(parts)));
+  }
+
+  /** Each slot returns up to {@code slotRowCount} rows. */
+  private CompletableFuture<Optional<PartialResult>> runOnHolders(
+      Subquery report,
+      int slotRowCount,
+      ExchangePasses.Consumers consumers,
+      Function<List<PartialResult>, PartialResult> combiner) {
     LayerScanner primary = layers.getFirst();
     if (!mayFinishOnHolders()
         || (primary.layer.isPartitioned()
-            && (long) report.query().limit() * primary.getSlotCount() > roundRowCount)) {
+            && (long) slotRowCount * primary.getSlotCount() > roundRowCount)) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     List<LayerScanner> others = layers.subList(1, layers.size());
@@ -98,10 +128,7 @@ final class GroupExchange {
             Math.max(1, roundRowCount / RANGE_DIVISOR));
     Partitioner partitioner = Objects.requireNonNull(primary.groupPartitioner);
     return new ExchangePasses(
-            route,
-            pass -> storeGroups(pass, partitioner, others),
-            (passIndex, ranges) -> finishRanges(report, maxRowCount, passIndex, ranges),
-            parts -> ResultFinisher.combineDisjointReports(report.query(), parts, maxRowCount))
+            route, pass -> storeGroups(pass, partitioner, others), consumers, combiner)
         .runInOrder(
             TablePlan.addEventCount(report).selectAllGroups(maxProducedCount, List.of()),
             PASS_RANGE_COUNT)
@@ -126,18 +153,20 @@ final class GroupExchange {
             });
   }
 
+  /** A search would convert the chunks again in each of its rounds. */
+  private static Action chooseAction(Subquery report, List<StoredRange> ranges) {
+    return report.query().options().rowCount()
+        ? Action.FINISH_AND_COUNT
+        : ranges.stream().allMatch(range -> range.chunks().isEmpty())
+            ? Action.FINISH
+            : Action.SELECT;
+  }
+
   /** Has each slot finish {@code ranges}, in as few scans as its own chunks allow. */
   private List<CompletableFuture<SourceOutput>> finishRanges(
-      Subquery report, int maxRowCount, int passIndex, List<StoredRange> ranges) {
+      Action action, GroupSelection selection, int passIndex, List<StoredRange> ranges) {
     LayerScanner primary = layers.getFirst();
-    // A search would convert the chunks again in each of its rounds.
-    Action action =
-        report.query().options().rowCount()
-            ? Action.FINISH_AND_COUNT
-            : ranges.stream().allMatch(range -> range.chunks().isEmpty())
-                ? Action.FINISH
-                : Action.SELECT;
-    GroupSelection selection = report.selectReport(maxRowCount);
+
     ScanTiming timing = primary.startTiming();
     Map<ExchangePasses.Pass, ScanRound> roundsByPass = new HashMap<>();
     List<CompletableFuture<SourceOutput>> outputs = new ArrayList<>();

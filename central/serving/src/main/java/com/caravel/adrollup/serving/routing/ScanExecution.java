@@ -32,6 +32,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -72,6 +74,9 @@ record ScanExecution(
                           control));
       case FINISH, FINISH_AND_COUNT ->
           finishReport(selection, parameters.action() == Action.FINISH_AND_COUNT)
+              .thenApply(SourceOutput::new);
+      case COUNT_GROUPS ->
+          runScan((reads, job) -> scanner.countGroups(query, selection, reads, deltas, job))
               .thenApply(SourceOutput::new);
       case HASH_VALUES ->
           runTask(
@@ -122,10 +127,18 @@ record ScanExecution(
   }
 
   private CompletableFuture<PartialResult> selectGroups(GroupSelection selection, int maxLimit) {
+    return runScan(
+        (reads, job) ->
+            scanner.computeGroups(
+                query, raiseLimit(selection, maxLimit, reads), reads, deltas, searchId, job));
+  }
+
+  private CompletableFuture<PartialResult> runScan(
+      BiFunction<List<TableRead>, Job, CompletableFuture<PartialResult>> scan) {
     return engine.runJob(
         cancellation,
         control,
-        job -> job.composeTask(() -> computeGroups(selection, maxLimit, job)));
+        job -> job.composeTask(() -> readTables(reads -> scan.apply(reads, job))));
   }
 
   private <T> CompletableFuture<T> runTask(Supplier<T> task) {
@@ -133,15 +146,13 @@ record ScanExecution(
   }
 
   /** Runs on a worker. */
-  private CompletableFuture<PartialResult> computeGroups(
-      GroupSelection selection, int maxLimit, Job job) {
+  private CompletableFuture<PartialResult> readTables(
+      Function<List<TableRead>, CompletableFuture<PartialResult>> scan) {
     List<StoredTable> acquired = new ArrayList<>();
     return Futures.invokeSafely(
             () -> {
               List<TableRead> reads = acquireReads(acquired);
-              return scanner
-                  .computeGroups(
-                      query, raiseLimit(selection, maxLimit, reads), reads, deltas, searchId, job)
+              return scan.apply(reads)
                   .thenApply(
                       groups ->
                           groups.withStats(

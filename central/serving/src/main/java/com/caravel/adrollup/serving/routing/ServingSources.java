@@ -133,6 +133,11 @@ final class ServingSources implements GroupSources {
   }
 
   @Override
+  public CompletableFuture<Optional<PartialResult>> countAtSources(int rowCount) {
+    return exchange.countOnHolders(rowCount).thenApply(rows -> rows.map(this::addUnreportedStats));
+  }
+
+  @Override
   public CompletableFuture<Optional<PartialResult>> exchangeGroups(
       Subquery report, int maxRowCount, List<Long> groupCounts) {
     return exchange.finishOnAllNodes(report, maxRowCount, groupCounts);

@@ -99,6 +99,8 @@ final class TableProtocol {
     FINISH,
     /** Like {@link #FINISH}, with an exact number of omitted groups. */
     FINISH_AND_COUNT,
+    /** Returns the number of selected groups by all of their keys but the last. */
+    COUNT_GROUPS,
     /** Returns a 64-bit hash of each value that the partitioner's key can have. */
     HASH_VALUES
   }

@@ -66,7 +66,12 @@ final class GroupBatch {
   }
 
   /** Adds to two columns, with one visit of each group. */
-  void addValuePairs(GroupTable groups, int firstColumn, long[] firstValues, int secondColumn, long[] secondValues) {
+  void addValuePairs(
+      GroupTable groups,
+      int firstColumn,
+      long[] firstValues,
+      int secondColumn,
+      long[] secondValues) {
     long[] sums = groups.getSums();
     for (int row = 0; row < count; row++) {
       int offset = offsets[row];
@@ -76,7 +81,10 @@ final class GroupBatch {
     }
   }
 
-  /** Works like {@link #addValues(GroupTable, int, long[])}, for the values of a block's column from row {@code start}. */
+  /**
+   * Works like {@link #addValues(GroupTable, int, long[])}, for the values of a block's column from
+   * row {@code start}.
+   */
   void addValues(GroupTable groups, int column, Block block, int blockColumn, int start) {
     long[] sums = groups.getSums();
     for (int row = 0; row < count; row++) {

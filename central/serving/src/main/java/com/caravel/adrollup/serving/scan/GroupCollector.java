@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Receives complete groups and keeps those that the result needs: the first {@code limit + 1} that
@@ -32,6 +33,7 @@ final class GroupCollector {
   private final SumColumns.MetricReader[] conditionReaders;
   private final SumColumns.MetricReader[] nonZeroReaders;
   private final int batchSize;
+  private @Nullable GroupCounter counter;
   private GroupRows kept;
   private long acceptedCount;
   private long reservedCount;
@@ -84,6 +86,11 @@ final class GroupCollector {
             List.of(groups, unmatched.filterRows(row -> eventCounts.getLong(row) != 0))));
   }
 
+  /** Makes the result that of {@link TableScanner#countGroups}. Call it before a pass. */
+  void countGroups() {
+    counter = new GroupCounter(plan.query.groupBy().size() - 1, keptMemory);
+  }
+
   /** Returns a cutoff beyond which rows need not be read. */
   Cutoff getCutoff() {
     return cutoff;
@@ -113,7 +120,9 @@ final class GroupCollector {
         continue;
       }
       table.decodeGroup(group, classes);
-      if (!current.excludesGroup(classes, sums, offset) && isInKeyRanges(classes, sums) && hasListedHash(classes)) {
+      if (!current.excludesGroup(classes, sums, offset)
+          && isInKeyRanges(classes, sums)
+          && hasListedHash(classes)) {
         batch.addGroup(classes, sums, offset);
         if (batch.size() == batchSize) {
           addBatch(batch);
@@ -142,6 +151,10 @@ final class GroupCollector {
     ReportQuery query = plan.query;
     GroupSelection selection = plan.selection;
     PartialResult unmatched = mergeUnmatchedRows();
+    if (counter != null) {
+      counter.addGroups(unmatched);
+      return counter.buildResult();
+    }
     if (plan.isTopN()) {
       keepLeadingGroups();
     } else if (onlyCounts || acceptedCount + unmatched.getRowCount() > selection.maxRowCount()) {
@@ -194,7 +207,15 @@ final class GroupCollector {
     return true;
   }
 
-  private synchronized void addBatch(GroupRows batch) {
+  private void addBatch(GroupRows batch) {
+    if (counter != null) {
+      counter.addGroups(batch);
+    } else {
+      keepBatch(batch);
+    }
+  }
+
+  private synchronized void keepBatch(GroupRows batch) {
     GroupRows accepted = batch;
     if (conditions.length < plan.query.having().size()) {
       IntPredicate having =

@@ -25,7 +25,9 @@ final class GroupHasher {
   }
 
   int getTerm(int component, int code) {
-    return terms[component].length > 0 ? terms[component][code] : keys.sumHashTerms(component, code);
+    return terms[component].length > 0
+        ? terms[component][code]
+        : keys.sumHashTerms(component, code);
   }
 
   /** Adds the terms of each selected key to its element of {@code hashes}, and perhaps others. */

@@ -1,9 +1,9 @@
 package com.caravel.adrollup.serving.scan;
 
-import com.caravel.adrollup.serving.dictionary.ColumnValues;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.model.query.GroupKey;
+import com.caravel.adrollup.serving.dictionary.ColumnValues;
 import com.caravel.adrollup.serving.dictionary.Projection;
 import com.caravel.adrollup.serving.dictionary.RangeExtrema;
 import java.util.Arrays;

@@ -70,11 +70,24 @@ final class GroupRows {
         metrics, (values, ranks) -> values.materializeRanks(ranks, memoryReserver));
   }
 
+  /** Returns the values of the first {@code keyCount} keys. */
+  List<KeyColumn> materializeKeys(int keyCount) {
+    return convertKeys(keyCount, (values, ranks) -> values.materializeRanks(ranks, _ -> {}));
+  }
+
   private PartialResult materializeGroups(
       Set<Metric> metrics, BiFunction<ColumnValues, int[], KeyColumn> converter) {
+    return new PartialResult(
+        size,
+        convertKeys(plan.keys.columns.length, converter),
+        plan.layout.materializeSums(metrics, sums, size));
+  }
+
+  private List<KeyColumn> convertKeys(
+      int keyCount, BiFunction<ColumnValues, int[], KeyColumn> converter) {
     GroupKeys keys = plan.keys;
     List<KeyColumn> columns = new ArrayList<>();
-    for (int keyIndex = 0; keyIndex < keys.columns.length; keyIndex++) {
+    for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
       int[] ranks = new int[size];
       for (int row = 0; row < size; row++) {
         ranks[row] =
@@ -82,7 +95,7 @@ final class GroupRows {
       }
       columns.add(converter.apply(keys.columns[keyIndex].values(), ranks));
     }
-    return new PartialResult(size, columns, plan.layout.materializeSums(metrics, sums, size));
+    return columns;
   }
 
   private static long[] widenValues(int[] values) {

@@ -34,7 +34,7 @@ final class GroupTable {
   private LongIndex index = new LongIndex();
   private long[] sums = new long[0];
   private int[] prefixNumbers = new int[0];
-private int denseSize;
+  private int denseSize;
 
   /** The most keys that {@link #index} has had. */
   private int indexCapacity;

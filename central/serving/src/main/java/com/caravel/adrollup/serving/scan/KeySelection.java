@@ -1,6 +1,5 @@
 package com.caravel.adrollup.serving.scan;
 
-import java.util.stream.IntStream;
 import com.caravel.adrollup.serving.dictionary.Translation;
 import com.caravel.adrollup.serving.table.Leaf;
 import com.caravel.adrollup.serving.table.TableSpec;
@@ -9,11 +8,12 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The keys and runs of cells of one leaf that a report still needs. Not thread-safe. */
 final class KeySelection {
-private static final int[] ALL_INDEXES = IntStream.range(0, Leaf.MAX_KEY_COUNT).toArray();
+  private static final int[] ALL_INDEXES = IntStream.range(0, Leaf.MAX_KEY_COUNT).toArray();
 
   /** The first {@link #count} elements are the indexes of the selected keys, in any order. */
   final int[] indexes = new int[Leaf.MAX_KEY_COUNT];

@@ -142,7 +142,7 @@ final class LeafScanner {
    * Computes the keys' hash terms. Without a time key they decide, and else the rows are tested.
    */
   private void hashKeys(ScanPlan plan, HashPredicate predicate) {
-GroupKeys keys = plan.keys;
+    GroupKeys keys = plan.keys;
     int[] keyHashes = series.keyHashes;
     Arrays.fill(keyHashes, 0, leaf.getKeyCount(), 0);
     for (int component = 0; component < keys.getTimeComponent(); component++) {

@@ -2,6 +2,7 @@ package com.caravel.adrollup.serving.scan;
 
 import com.caravel.adrollup.engine.aggregate.Tuning;
 import com.caravel.adrollup.engine.result.LongIndex;
+import com.caravel.adrollup.engine.result.PartialResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -83,6 +84,12 @@ final class ScanPass {
         .thenCompose(_ -> lister.listLeaves(plan.sources))
         .thenCompose(leaves -> runLeaves(leaves, false))
         .thenApply(_ -> collector);
+  }
+
+  /** Returns the result of {@link TableScanner#countGroups}. Call it on a pool thread. */
+  CompletableFuture<PartialResult> countGroups() {
+    collector.countGroups();
+    return runPass().thenApply(GroupCollector::buildResult);
   }
 
   /** See {@link GroupCollector#keepAllGroups}. */

@@ -44,7 +44,7 @@ final class ScanPlan {
   final List<Cutoff> keyRanges = new ArrayList<>();
 
   final @Nullable HashPredicate hashPredicate;
-final GroupHasher hasher;
+  final GroupHasher hasher;
 
   /** The leading fields of the total order that have sort values. */
   final SortField[] order;
@@ -70,7 +70,7 @@ final GroupHasher hasher;
     hashPredicate = selection.restrictsHashes() ? new HashPredicate(selection) : null;
 
     hasher = new GroupHasher(keys, hashPredicate == null ? 0 : Source.estimateRowCount(sources));
-Set<Metric> sums = new TreeSet<>(Set.of(Metric.EVENTS));
+    Set<Metric> sums = new TreeSet<>(Set.of(Metric.EVENTS));
     sums.addAll(query.getRequiredSums());
     sums.addAll(selection.scope().nonZeroSums());
     List<PartialResult> deltaRows = DeltaRows.selectRows(deltas, query, selection, sums);

@@ -43,7 +43,7 @@ final class SeriesScanner {
   private final Block checkpoint = new Block();
   private final int[] positions = new int[Leaf.MAX_CHUNK_ENTRY_COUNT];
   private final long[] values = new long[Leaf.MAX_CHUNK_ENTRY_COUNT];
-private final long[] pendingValues = new long[Leaf.MAX_CHUNK_ENTRY_COUNT];
+  private final long[] pendingValues = new long[Leaf.MAX_CHUNK_ENTRY_COUNT];
 
   /** By stored sum, each key's total in the current run. All are 0 between runs. */
   private long[][] keySums = new long[0][];

@@ -125,6 +125,21 @@ public final class TableEngine implements TableScanner {
   }
 
   @Override
+  public CompletableFuture<PartialResult> countGroups(
+      ReportQuery query,
+      GroupSelection selection,
+      List<TableRead> reads,
+      List<PartialResult> deltas,
+      Job job) {
+    ScanInput input = new ScanInput(selection.adaptQuery(query), selection, reads, deltas, false);
+    ScanContext context = new ScanContext(job, parallelism, resources, unions, scanners);
+    return job.composeTask(
+            () -> new ScanPass(new ScanPlan(input, context), context, null, null).countGroups())
+        .thenApply(counts -> counts.withStats(context.getStats()))
+        .whenComplete((_, _) -> context.releaseMemory());
+  }
+
+  @Override
   public Optional<long[]> hashValues(
       ReportQuery query, int keyIndex, List<TableRead> reads, int maxCount) {
     return KeyValues.hashValues(query, keyIndex, reads, maxCount, unions);

@@ -49,4 +49,15 @@ public interface TableScanner {
    * @return nothing if there are more than {@code maxCount}
    */
   Optional<long[]> hashValues(ReportQuery query, int keyIndex, List<TableRead> reads, int maxCount);
+
+  /**
+   * Works like {@link #computeGroups} for a selection of all groups in a range of hashes. For each
+   * combination of all keys but the last, it returns the number of groups as {@code events}.
+   */
+  CompletableFuture<PartialResult> countGroups(
+      ReportQuery query,
+      GroupSelection selection,
+      List<TableRead> reads,
+      List<PartialResult> deltas,
+      Job job);
 }
