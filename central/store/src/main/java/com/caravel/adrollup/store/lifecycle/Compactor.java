@@ -44,23 +44,9 @@ final class Compactor {
   /** After a long job fails, as on a full disk, none starts for this many times its duration. */
   private static final int LONG_JOB_BACKOFF_FACTOR = 4;
 
-  /**
-   * A backfill that adds this share to a day is sealed once it ends. Pauses can thus cost nine
-   * seals in all.
-   */
-  private static final double MIN_BACKFILL_GROWTH = 1.0 / 8;
-
-  /** The same for a day that is no larger than a merge, and so is sealed in seconds. */
-  private static final double MIN_SMALL_DAY_GROWTH = 1.0 / 256;
-
-  /**
-   * While a backfill continues, a day that it has doubled is sealed after this share of a stability
-   * period.
-   */
-  private static final double BACKFILL_PERIOD_COUNT = 0.3;
-
   private final StoreState state;
   private final CompactionJobSelector selector;
+  private final SealTrigger sealTrigger;
   private final Set<Partition> busyPartitions = new HashSet<>();
   private final JobExecutor executor;
   private final CompactionBacklog backlog = new CompactionBacklog();
@@ -84,9 +70,6 @@ final class Compactor {
   /** The monotonic time from which all days are idle, provided that the memtables are empty. */
   private long storeIdleTimeMs;
 
-  /** The monotonic time from which all closed days are idle. */
-  private long backfillIdleTimeMs;
-
   private long longJobTimeMs = Long.MIN_VALUE;
   private int runningLongJobCount;
   private boolean timerScheduled;
@@ -96,11 +79,10 @@ final class Compactor {
   /** If set, long jobs run one at a time, because the reserve has space for only one. */
   private boolean hasLastLongJobFailed;
 
-  private boolean reservesDays;
-
   Compactor(StoreState state) {
     this.state = state;
     selector = new CompactionJobSelector(state);
+    sealTrigger = new SealTrigger(state, selector);
     executor = new JobExecutor(state, output -> rollupTimesMs.put(output, getRollupTimeMs()));
   }
 
@@ -177,7 +159,7 @@ final class Compactor {
 
   /** Reserves from now on each day whose sealing is due. */
   void startReserving() {
-    reservesDays = true;
+    sealTrigger.enable();
   }
 
   /** Keeps the day's present partitions out of merges, until it is sealed. */
@@ -238,12 +220,7 @@ final class Compactor {
     storeIdleTimeMs =
         state.getMonotonicMs() + state.getLimits().flushIntervalMs() / CHECKS_PER_INTERVAL;
     partitions.forEach(partition -> rollupTimesMs.put(partition, getRollupTimeMs()));
-    if (partitions.stream()
-        .anyMatch(partition -> selector.getDayAge(partition.getDayStartMs(), 0).isClosed())) {
-      backfillIdleTimeMs =
-          state.getMonotonicMs()
-              + DayActivity.IDLE_INTERVAL_COUNT * state.getLimits().flushIntervalMs();
-    }
+    sealTrigger.recordPartitions(partitions);
     partitions.stream()
         .collect(
             Collectors.groupingBy(
@@ -363,7 +340,7 @@ final class Compactor {
     if (!hasOtherJob
         && fullCompaction == null
         && listReserved(dayStartMs).isEmpty()
-        && isSealDue(dayStartMs, age, idle)) {
+        && sealTrigger.isSealDue(dayStartMs, age, idle)) {
       reserveDay(dayStartMs);
     }
     int waitingCount = 0;
@@ -398,58 +375,12 @@ final class Compactor {
     }
   }
 
-  private boolean isSealDue(long dayStartMs, DayAge age, boolean idle) {
-    // An archived day is not sealed again, so waiting for more stability would gain nothing.
-    boolean isFinal =
-        idle
-            && age.isClosed()
-            && (selector.isArchiveDue(dayStartMs) || isBackfillComplete(dayStartMs, age));
-    return reservesDays
-        && state
-            .getLimits()
-            .compactionPolicy()
-            .isSealDue(selector.listSealable(dayStartMs), isFinal ? DayAge.FINAL : age, idle);
-  }
-
-  /**
-   * Returns whether a closed day should be sealed before it is stable, because its serving tables
-   * wait for that. Senders reach a day at different times, so it is not enough that the day itself
-   * is idle.
-   */
-  private boolean isBackfillComplete(long dayStartMs, DayAge age) {
-    double growth = computeGrowth(dayStartMs);
-    return selector.expectsServingTables(dayStartMs)
-        && ((growth >= getMinBackfillGrowth(dayStartMs)
-                && state.getMonotonicMs() >= backfillIdleTimeMs)
-            || (growth >= 1 && age.stablePeriodCount() >= BACKFILL_PERIOD_COUNT));
-  }
-
-  private double getMinBackfillGrowth(long dayStartMs) {
-    return Partition.countRows(selector.listSealable(dayStartMs))
-            <= state.getLimits().compactionPolicy().maxSegmentRows()
-        ? MIN_SMALL_DAY_GROWTH
-        : MIN_BACKFILL_GROWTH;
-  }
-
-  /** Returns the ratio of the day's unsealed rows to its sealed ones. */
-  private double computeGrowth(long dayStartMs) {
-    List<Partition> day = selector.listSealable(dayStartMs);
-    long sealedRowCount = Partition.countRows(day.stream().filter(Partition::isSealed).toList());
-    return (double) (Partition.countRows(day) - sealedRowCount) / Math.max(1, sealedRowCount);
-  }
-
   /** Stops checking an idle day, or defers it if time alone will give it a job. */
   private void finishDay(long dayStartMs, List<Partition> day) {
     if (selector.selectMerge(day, true, DayAge.FINAL, this::isRollupDue).isPresent()
-        || isSealDue(dayStartMs, DayAge.FINAL, true)
+        || sealTrigger.isSealDue(dayStartMs, DayAge.FINAL, true)
         || !listReserved(dayStartMs).isEmpty()) {
-      boolean awaitsBackfill =
-          reservesDays
-              && listReserved(dayStartMs).isEmpty()
-              && selector.getDayAge(dayStartMs, 0).isClosed()
-              && selector.expectsServingTables(dayStartMs)
-              && computeGrowth(dayStartMs) >= getMinBackfillGrowth(dayStartMs);
-      getActivity(dayStartMs).deferJobs(awaitsBackfill);
+      getActivity(dayStartMs).deferJobs(listReserved(dayStartMs).isEmpty() && sealTrigger.awaitsBackfill(dayStartMs));
     } else if (busyPartitions.stream()
         .noneMatch(partition -> partition.getDayStartMs() == dayStartMs)) {
       activityByDay.remove(dayStartMs);
