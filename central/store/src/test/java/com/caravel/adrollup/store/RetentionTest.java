@@ -256,7 +256,6 @@ class RetentionTest {
           fixture.getStore().applyRetention(new Retention(RAW_FLOOR_MS, ROLLUP_FLOOR_MS, purged)));
       fixture.await(fixture.getStore().compact());
     }
-    fixture.getSimulation().runFor(120_000);
     fixture.restartAfterPowerCut();
 
     List<Event> unpurged =

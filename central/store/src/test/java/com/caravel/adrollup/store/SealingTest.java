@@ -27,6 +27,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.Arguments;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 class SealingTest {
   private static final long DAY_START_MS = RandomEvents.FIRST_TIME_MS;
@@ -38,13 +41,18 @@ class SealingTest {
     return LongStream.range(0, Long.getLong("store.seeds", 6));
   }
 
+  static Stream<Arguments> listSeedsAndTables() {
+    return listSeeds().boxed().flatMap(seed -> Stream.of(Arguments.of(seed, false), Arguments.of(seed, true)));
+  }
+
   @ParameterizedTest
-  @MethodSource("listSeeds")
-  void keepsEveryRowThroughBuildsAdoptionsAndCrashes(long seed) {
+  @MethodSource("listSeedsAndTables")
+  void keepsEveryRowThroughBuildsAdoptionsAndCrashes(long seed, boolean hasTables) {
+    UnaryOperator<Settings> tables = hasTables ? SealingTest::enableTables : settings -> settings;
     SplittableRandom random = new SplittableRandom(seed);
     RandomEvents events = new RandomEvents(random, seed % 4 != 0);
-    StoreFixture builder = createStore(seed, StoreFixture.createSmallSettings(random));
-    StoreFixture adopter = createStore(~seed, StoreFixture.createSmallSettings(random));
+    StoreFixture builder = createStore(seed, tables.apply(StoreFixture.createSmallSettings(random)));
+    StoreFixture adopter = createStore(~seed, tables.apply(StoreFixture.createSmallSettings(random)));
     for (int round = 0; round < 3; round++) {
       foldEvents(events.createEvents(900), builder, adopter);
       crashDuring(builder, random, sealer -> sealer.sealDay(DAY_START_MS));
@@ -110,7 +118,7 @@ class SealingTest {
   @Test
   void aBackfilledDayIsDueSoonAfterTheBackfillEnds() {
     StoreFixture store =
-        createStore(1, Settings.DEFAULTS.with(StoreSettings.SEGMENT_ROWS.key(), "50"));
+        createStore(1, enableTables(Settings.DEFAULTS.with(StoreSettings.SEGMENT_ROWS.key(), "50")));
     DaySealer sealer = store.getStore().startSealing();
     backfillDay(store, DAY_START_MS, 80);
     assertThat(countIntervalsUntilDue(store, sealer, () -> {})).isBetween(2, 4);
@@ -136,7 +144,7 @@ class SealingTest {
 
   @Test
   void aSmallDayIsSealedAgainForASmallRemainder() {
-    StoreFixture store = createStore(1, Settings.DEFAULTS);
+    StoreFixture store = createStore(1, enableTables(Settings.DEFAULTS));
     DaySealer sealer = store.getStore().startSealing();
     backfillDay(store, DAY_START_MS, 200);
     store.await(store.getStore().flush());
@@ -149,7 +157,7 @@ class SealingTest {
 
   @Test
   void aDayWaitsLongerWhileTheBackfillContinuesInOthers() {
-    StoreFixture store = createStore(1, Settings.DEFAULTS);
+    StoreFixture store = createStore(1, enableTables(Settings.DEFAULTS));
     DaySealer sealer = store.getStore().startSealing();
     backfillDay(store, DAY_START_MS, 80);
 
@@ -264,11 +272,12 @@ class SealingTest {
   }
 
   private static StoreFixture createStore(long seed, Settings settings) {
-    return new StoreFixture(
-        seed,
-        settings
-            .with(CommonSettings.MAX_LATENESS.key(), "1h")
-            .with(StoreSettings.MIN_TABLE_DAY_ROWS.key(), "1"));
+    return new StoreFixture(seed, settings.with(CommonSettings.MAX_LATENESS.key(), "1h"));
+  }
+
+  /** Returns settings with which every day gets serving tables, and so is sealed early. */
+  private static Settings enableTables(Settings settings) {
+    return settings.with(StoreSettings.MIN_TABLE_DAY_ROWS.key(), "1");
   }
 
   private void foldEvents(List<Event> events, StoreFixture... stores) {
