@@ -21,8 +21,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class CompactionTest {
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
@@ -107,41 +105,6 @@ class CompactionTest {
     fixture.foldEvents(0, events);
 
     assertThat(fixture.await(fixture.getStore().compact()).segmentCount()).isEqualTo(2);
-    fixture.assertContents(events);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"4, 24000, 2", "16, 24000, 4", "16, 9600, 2"})
-  void dividesASmallFlushAfterFoldsHaveWaitedIfThereAreManyCores(
-      int coreCount, String segmentRows, int expectedSegmentCount) {
-    StoreFixture fixture =
-        new StoreFixture(
-            1,
-            Settings.DEFAULTS
-                .with(StoreSettings.SEGMENT_ROWS.key(), segmentRows)
-                .with(StoreSettings.MEMTABLE_ROWS.key(), "250"),
-            loop ->
-                new ForwardingLoop(new SlowBackgroundLoop(loop, CompletableFuture::new)) {
-                  @Override
-                  public int getParallelism(WorkerPool pool) {
-                    return coreCount;
-                  }
-
-                  @Override
-                  public <T> CompletableFuture<T> offload(WorkerPool pool, Callable<T> task) {
-                    CompletableFuture<Boolean> start = new CompletableFuture<>();
-                    loop.schedule(pool == WorkerPool.DISK ? 500 : 0, () -> start.complete(true));
-                    return start.thenCompose(_ -> delegate.offload(pool, task));
-                  }
-                });
-    List<Event> events = createEvents(0, 1400, 1);
-
-    fixture.foldEvents(0, events.subList(0, 300));
-    fixture.foldEvents(1, events.subList(300, 1400));
-    fixture.await(fixture.getStore().flush());
-
-    assertThat(fixture.getStore().getStatus().segmentCount())
-        .isBetween(expectedSegmentCount, expectedSegmentCount + coreCount / 16);
     fixture.assertContents(events);
   }
 

@@ -22,14 +22,14 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.Arguments;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class SealingTest {
   private static final long DAY_START_MS = RandomEvents.FIRST_TIME_MS;
@@ -42,7 +42,9 @@ class SealingTest {
   }
 
   static Stream<Arguments> listSeedsAndTables() {
-    return listSeeds().boxed().flatMap(seed -> Stream.of(Arguments.of(seed, false), Arguments.of(seed, true)));
+    return listSeeds()
+        .boxed()
+        .flatMap(seed -> Stream.of(Arguments.of(seed, false), Arguments.of(seed, true)));
   }
 
   @ParameterizedTest
@@ -51,8 +53,10 @@ class SealingTest {
     UnaryOperator<Settings> tables = hasTables ? SealingTest::enableTables : settings -> settings;
     SplittableRandom random = new SplittableRandom(seed);
     RandomEvents events = new RandomEvents(random, seed % 4 != 0);
-    StoreFixture builder = createStore(seed, tables.apply(StoreFixture.createSmallSettings(random)));
-    StoreFixture adopter = createStore(~seed, tables.apply(StoreFixture.createSmallSettings(random)));
+    StoreFixture builder =
+        createStore(seed, tables.apply(StoreFixture.createSmallSettings(random)));
+    StoreFixture adopter =
+        createStore(~seed, tables.apply(StoreFixture.createSmallSettings(random)));
     for (int round = 0; round < 3; round++) {
       foldEvents(events.createEvents(900), builder, adopter);
       crashDuring(builder, random, sealer -> sealer.sealDay(DAY_START_MS));
@@ -118,7 +122,8 @@ class SealingTest {
   @Test
   void aBackfilledDayIsDueSoonAfterTheBackfillEnds() {
     StoreFixture store =
-        createStore(1, enableTables(Settings.DEFAULTS.with(StoreSettings.SEGMENT_ROWS.key(), "50")));
+        createStore(
+            1, enableTables(Settings.DEFAULTS.with(StoreSettings.SEGMENT_ROWS.key(), "50")));
     DaySealer sealer = store.getStore().startSealing();
     backfillDay(store, DAY_START_MS, 80);
     assertThat(countIntervalsUntilDue(store, sealer, () -> {})).isBetween(2, 4);

@@ -380,7 +380,8 @@ final class Compactor {
     if (selector.selectMerge(day, true, DayAge.FINAL, this::isRollupDue).isPresent()
         || sealTrigger.isSealDue(dayStartMs, DayAge.FINAL, true)
         || !listReserved(dayStartMs).isEmpty()) {
-      getActivity(dayStartMs).deferJobs(listReserved(dayStartMs).isEmpty() && sealTrigger.awaitsBackfill(dayStartMs));
+      getActivity(dayStartMs)
+          .deferJobs(listReserved(dayStartMs).isEmpty() && sealTrigger.awaitsBackfill(dayStartMs));
     } else if (busyPartitions.stream()
         .noneMatch(partition -> partition.getDayStartMs() == dayStartMs)) {
       activityByDay.remove(dayStartMs);

@@ -56,9 +56,6 @@ final class Flusher {
 
   private static final int MIN_DAYS_PER_TASK = 32;
 
-  private static final int CORES_PER_URGENT_TASK = 4;
-  private static final int MAX_URGENT_TASK_COUNT = 4;
-
   private static final int MAX_SAMPLE_COUNT = 4096;
 
   private record Task(WorkerPool pool, Callable<List<Partition>> writer) {}
@@ -69,9 +66,6 @@ final class Flusher {
   private Progress frozenProgress = Progress.EMPTY;
   private Retention requestedRetention = Retention.KEEP_ALL;
   private volatile @Nullable String writeError;
-
-  /** Whether folds would wait for a flush by one task. */
-  private volatile boolean isBehind;
 
   /** The number of advertisers that were purged before the frozen memtable got its first row. */
   private int frozenPurgedCount;
@@ -300,10 +294,6 @@ final class Flusher {
     NavigableSet<Long> boundariesMs = SegmentBoundaries.findDenseRanges(runs);
     NavigableSet<Long> taskEndsMs =
         SegmentBoundaries.findQuantiles(runs, (int) Math.ceilDiv(rowCount, taskCount));
-    if (isBehind && taskCount > 1 && !boundariesMs.isEmpty()) {
-      // The files of late rows are then synced beside the others.
-      taskEndsMs.add(boundariesMs.first());
-    }
     taskEndsMs.add(Long.MAX_VALUE);
     boundariesMs.addAll(taskEndsMs);
     DigestAccumulator digests = new DigestAccumulator(boundariesMs);
@@ -332,20 +322,12 @@ final class Flusher {
     return tasks;
   }
 
-  /**
-   * Further tasks must not cause a merge, whose writes would slow a saturated disk further. Rows
-   * that need one anyway are divided if folds wait for flushes.
-   */
+  /** Further tasks must not cause a merge, whose writes would slow a saturated disk further. */
   private int countTasks(long rowCount) {
     double largeRows =
         TASK_SIZE_MARGIN * state.getLimits().compactionPolicy().getLargeSegmentRows();
-    int parallelism = state.getLoop().getParallelism(WorkerPool.FOLD);
-    if (rowCount >= largeRows) {
-      return Math.clamp((long) (rowCount / largeRows), 1, parallelism);
-    }
-    int maxUrgentCount =
-        isBehind ? Math.clamp(parallelism / CORES_PER_URGENT_TASK, 1, MAX_URGENT_TASK_COUNT) : 1;
-    return Math.clamp((long) (2 * MAX_URGENT_TASK_COUNT * rowCount / largeRows), 1, maxUrgentCount);
+    return Math.clamp(
+        (long) (rowCount / largeRows), 1, state.getLoop().getParallelism(WorkerPool.FOLD));
   }
 
   /**
@@ -444,14 +426,6 @@ final class Flusher {
         .thenApply(
             _ -> {
               Partition.listFiles(partitions).forEach(DataFile::release);
-              // If the next memtable is half full after an urgent flush, one task would be too
-              // slow.
-              isBehind =
-                  state
-                      .getView()
-                      .active()
-                      .getMemtable()
-                      .isFull(state.getLimits().maxMemtableRows() / (isBehind ? 2 : 1));
               flushCount.incrementAndGet();
               flushListener.accept(partitions);
               return true;
