@@ -16,7 +16,10 @@ public final class Job {
   /** The service attained so far. Guarded by the scheduler. */
   long startedTaskCount;
 
-  /** The scheduler whose thread is running a continuation, and can take a task afterwards. */
+  /**
+   * The scheduler whose thread is running a continuation or a composed task, and takes another task
+   * afterwards. The first stage that those submit wakes no thread.
+   */
   volatile @Nullable MorselScheduler continuingScheduler;
 
   Job(
@@ -64,12 +67,19 @@ public final class Job {
 
   /** Runs {@code task} as a stage of its own. */
   public <T> CompletableFuture<T> runTask(Supplier<T> task) {
-    return composeTask(() -> CompletableFuture.completedFuture(task.get()));
+    List<T> result = new ArrayList<>(1);
+    return runStage(1, 1, (_, _) -> result.add(task.get())).thenApply(_ -> result.getFirst());
   }
 
-  /** Runs {@code task} as a stage of its own, and completes with the future that it returns. */
+  /**
+   * Runs {@code task} as a stage of its own, and completes with the future that it returns. The
+   * first stage that it submits may not start before it has returned.
+   */
   public <T> CompletableFuture<T> composeTask(Supplier<CompletableFuture<T>> task) {
     List<CompletableFuture<T>> result = new ArrayList<>(1);
-    return runStage(1, 1, (_, _) -> result.add(task.get())).thenCompose(_ -> result.getFirst());
+    Stage stage = new Stage(this, 1, 1, (_, _) -> result.add(task.get()));
+    stage.submitsSuccessor = true;
+    selectScheduler().submitStage(stage);
+    return stage.completion.thenCompose(_ -> result.getFirst());
   }
 }

@@ -200,6 +200,9 @@ public final class MorselScheduler {
   private void runAssignment(Stage.Assignment assignment) {
     Stage stage = assignment.stage();
     Throwable failure = null;
+    if (stage.submitsSuccessor) {
+      stage.job.continuingScheduler = this;
+    }
     try {
       if (stage.job.cancellation.isCancelled()) {
         throw new CancellationException("The query was cancelled");
@@ -210,6 +213,9 @@ public final class MorselScheduler {
           .runTask(() -> stage.task.runTask(assignment.workerIndex(), assignment.taskIndex()));
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError | LinkageError e) {
       failure = e;
+    }
+    if (stage.submitsSuccessor) {
+      stage.job.continuingScheduler = null;
     }
     MorselScheduler nextScheduler = stage.job.selectScheduler();
     synchronized (this) {

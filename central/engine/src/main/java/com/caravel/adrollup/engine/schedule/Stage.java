@@ -10,6 +10,9 @@ final class Stage {
   final StageTask task;
   final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
 
+  /** Whether its only task usually ends by submitting the job's next stage. */
+  boolean submitsSuccessor;
+
   /** True while the running tasks end, before the stage moves to another scheduler. */
   boolean isSuspended;
 

@@ -53,6 +53,26 @@ class MorselSchedulerTest {
   }
 
   @Test
+  void nestedComposedTasksStayOnOneThread() {
+    AtomicInteger startCount = new AtomicInteger();
+    EventLoop loop =
+        new ForwardingLoop(simulation.getMachine("central-2").start().loop()) {
+          @Override
+          public void startTask(WorkerPool pool, Runnable task) {
+            startCount.incrementAndGet();
+            delegate.startTask(pool, task);
+          }
+        };
+    Job job = new MorselScheduler(loop, WorkerPool.QUERY, 8).createJob(new Cancellation());
+
+    int result =
+        simulation.await(job.composeTask(() -> job.composeTask(() -> job.runTask(() -> 7))));
+
+    assertThat(result).isEqualTo(7);
+    assertThat(startCount).hasValue(1);
+  }
+
+  @Test
   void jobOfTheLowestRankRunsFirstEvenIfItHasRunMoreTasks() {
     List<Long> ranks = new ArrayList<>();
 

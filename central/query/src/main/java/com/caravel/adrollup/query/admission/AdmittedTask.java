@@ -1,5 +1,6 @@
 package com.caravel.adrollup.query.admission;
 
+import java.util.concurrent.atomic.AtomicReference;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.JobControl;
 import com.caravel.adrollup.engine.schedule.Priority;
@@ -24,11 +25,11 @@ final class AdmittedTask implements JobControl {
   private final AtomicLong threadMs = new AtomicLong();
   private AdmissionQueue.@Nullable Ticket ticket;
 
-  // Written under this object's lock.
-  private volatile WorkProgress progress = WorkProgress.NONE;
+  /** Every worker updates it after each task, and a lock would make them wait for a preempted one. */
+  private final AtomicReference<WorkProgress> progress = new AtomicReference<>(WorkProgress.NONE);
 
   /** Never reset, so that a task does not regain a priority as its remaining work shrinks. */
-  private volatile long maxCostMs;
+  private final AtomicLong maxCostMs = new AtomicLong();
 
   AdmittedTask(SessionAdmission session, boolean mayReadArchive, boolean preemptible) {
     this.session = session;
@@ -62,7 +63,7 @@ final class AdmittedTask implements JobControl {
 
   @Override
   public long getRank() {
-    return session.computeRank(progress.remainingNanos());
+    return session.computeRank(progress.get().remainingNanos());
   }
 
   @Override
@@ -73,10 +74,13 @@ final class AdmittedTask implements JobControl {
   }
 
   @Override
-  public synchronized CompletableFuture<?> admitResult(long costNanos) {
-    long remainingNanos = Math.max(progress.remainingNanos(), costNanos);
-    progress = new WorkProgress(progress.completedNanos(), remainingNanos);
-    if (session.exceedsCostLimit(progress.completedNanos() + remainingNanos)) {
+  public CompletableFuture<?> admitResult(long costNanos) {
+    WorkProgress announced =
+        progress.updateAndGet(
+            known ->
+                new WorkProgress(
+                    known.completedNanos(), Math.max(known.remainingNanos(), costNanos)));
+    if (session.exceedsCostLimit(announced.completedNanos() + announced.remainingNanos())) {
       return CompletableFuture.failedFuture(AdmissionErrors.createNotSmallError());
     }
     updateCost();
@@ -97,21 +101,22 @@ final class AdmittedTask implements JobControl {
   }
 
   @Override
-  public synchronized void recordWork(long costNanos) {
-    progress =
-        new WorkProgress(
-            progress.completedNanos() + costNanos,
-            Math.max(0, progress.remainingNanos() - costNanos));
+  public void recordWork(long costNanos) {
+    progress.updateAndGet(
+        known ->
+            new WorkProgress(
+                known.completedNanos() + costNanos,
+                Math.max(0, known.remainingNanos() - costNanos)));
     session.recordWork(costNanos);
   }
 
   @Override
   public long getCompletedNanos() {
-    return progress.completedNanos();
+    return progress.get().completedNanos();
   }
 
   WorkProgress getProgress() {
-    return progress;
+    return progress.get();
   }
 
   /** Returns the time for which the task has occupied threads, running or waiting for the disk. */
@@ -121,7 +126,7 @@ final class AdmittedTask implements JobControl {
 
   /** Returns the thread time of the announced work that remains. */
   long predictRemainingMs() {
-    return session.predictThreadMs(progress.remainingNanos());
+    return session.predictThreadMs(progress.get().remainingNanos());
   }
 
   QueryClass getQueryClass() {
@@ -146,17 +151,17 @@ final class AdmittedTask implements JobControl {
 
   /** The later rounds of a costly query can be many cheap tasks. */
   private long getQueryCostMs() {
-    return Math.max(maxCostMs, session.getAttainedMs());
+    return Math.max(maxCostMs.get(), session.getAttainedMs());
   }
 
-  private synchronized void updateCost() {
+  private void updateCost() {
     long costMs =
-        Math.max(threadMs.get(), progress.completedNanos() / 1_000_000) + predictRemainingMs();
-    if (costMs > maxCostMs) {
-      if (session.needsTimeoutPredictor(costMs) && !session.needsTimeoutPredictor(maxCostMs)) {
-        session.environment.loop().execute(() -> session.startTimeoutPredictor(this));
-      }
-      maxCostMs = costMs;
+        Math.max(threadMs.get(), progress.get().completedNanos() / 1_000_000) + predictRemainingMs();
+    long previousMs = maxCostMs.getAndAccumulate(costMs, Math::max);
+    if (costMs > previousMs
+        && session.needsTimeoutPredictor(costMs)
+        && !session.needsTimeoutPredictor(previousMs)) {
+      session.environment.loop().execute(() -> session.startTimeoutPredictor(this));
     }
   }
 
@@ -173,7 +178,7 @@ final class AdmittedTask implements JobControl {
         session
             .controller
             .getQueue(queryClass)
-            .enqueueTask(new TaskRequest(session.getFlowKey(), 1 + maxCostMs, getRank()));
+            .enqueueTask(new TaskRequest(session.getFlowKey(), 1 + maxCostMs.get(), getRank()));
     return ticket.runTask(action);
   }
 }
