@@ -74,10 +74,16 @@ sealed interface KeyComponent {
   /**
    * Codes for the combinations of some of a group's dimensions that exist, and for {@link
    * DimensionGroup#AD} only those of one advertiser. They are far fewer than the product of the
-   * value counts, which often makes dense aggregation possible. Building them reads every tuple.
+   * value counts, which often makes dense aggregation possible.
    */
   final class Compact implements KeyComponent {
-    static final long MAX_BYTES_PER_TUPLE = 3 * Integer.BYTES + LongIndex.BYTES_PER_KEY;
+    /** Building the codes of one tuple costs as much as they save on this many rows. */
+    private static final int MIN_ROWS_PER_TUPLE = 2;
+
+    /** A row pays for clearing the codes of this many other advertisers' tuples. */
+    private static final int MAX_CLEARED_TUPLES_PER_ROW = 8;
+
+    private static final long BYTES_PER_TUPLE = 2 * Integer.BYTES + LongIndex.BYTES_PER_KEY;
 
     private final StoreDictionary dictionary;
     private final DimensionGroup group;
@@ -85,15 +91,49 @@ sealed interface KeyComponent {
     private final int[] tuplesByCode;
     private final TupleMapping mapping;
 
-    Compact(
+    /**
+     * Returns the codes of {@code dimensions}, unless {@code scans} have too few rows or too little
+     * memory for them.
+     *
+     * @param advertiser if not null, all rows have one of its tuples of {@link DimensionGroup#AD}
+     */
+    static @Nullable Compact tryCreate(
+        ScanSet scans, List<Dimension> dimensions, @Nullable Long advertiser) {
+      StoreDictionary dictionary = scans.getDictionary();
+      int tupleCount = dictionary.getTupleCount(dimensions.getFirst().getGroup());
+      long maxCount = scans.getRowCount() / MIN_ROWS_PER_TUPLE;
+      boolean hasIndex = advertiser != null && !(dictionary instanceof CombinedDictionary);
+      if (tupleCount > (hasIndex ? MAX_CLEARED_TUPLES_PER_ROW * scans.getRowCount() : maxCount)) {
+        return null;
+      }
+      IntStream candidates = IntStream.range(0, tupleCount);
+      if (advertiser != null) {
+        int code = dictionary.findValueCode(Dimension.ADVERTISER, advertiser);
+        candidates =
+            hasIndex
+                ? dictionary
+                    .findTuples(Dimension.ADVERTISER, code)
+                    .filter(tuple -> tuple >= 0 && tuple < tupleCount)
+                : candidates.filter(
+                    tuple -> dictionary.getValueCode(Dimension.ADVERTISER, tuple) == code);
+      }
+      int[] tuples = candidates.limit(maxCount + 1).toArray();
+      return tuples.length <= maxCount
+              && scans
+                  .getMemory()
+                  .tryReserve((long) Integer.BYTES * tupleCount + BYTES_PER_TUPLE * tuples.length)
+          ? new Compact(dictionary, dimensions, tuples, scans.getMemory())
+          : null;
+    }
+
+    private Compact(
         StoreDictionary dictionary,
         List<Dimension> dimensions,
-        @Nullable Long advertiser,
+        int[] tuples,
         MemoryQuota.Account memory) {
       this.dictionary = dictionary;
       group = dimensions.getFirst().getGroup();
       codesByTuple = new int[dictionary.getTupleCount(group)];
-      int[] tuples = listTuples(group == DimensionGroup.AD ? advertiser : null);
       int codeCount = 0;
       for (Dimension dimension : dimensions) {
         LongIndex combinations = new LongIndex();
@@ -114,22 +154,6 @@ sealed interface KeyComponent {
               group,
               (codes, count, target) -> Kernels.gatherInts(codesByTuple, codes, count, target),
               memory);
-    }
-
-    private int[] listTuples(@Nullable Long advertiser) {
-      int[] tuples = IntStream.range(0, codesByTuple.length).toArray();
-      if (advertiser == null) {
-        return tuples;
-      }
-      int advertiserCode = dictionary.findValueCode(Dimension.ADVERTISER, advertiser);
-      dictionary.projectCodes(Dimension.ADVERTISER, tuples, tuples.length, tuples);
-      int count = 0;
-      for (int tuple = 0; tuple < tuples.length; tuple++) {
-        if (tuples[tuple] == advertiserCode) {
-          tuples[count++] = tuple;
-        }
-      }
-      return Arrays.copyOf(tuples, count);
     }
 
     @Override

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * a table that all threads share, so every kernel handles only 64-bit keys. Thread-safe.
  */
 public final class KeyEncoder {
-  /** Compact codes are built when a query reads this many rows per tuple of the group. */
-  private static final int MIN_ROWS_PER_COMPACTED_TUPLE = 2;
-
   private static final int MIN_PREFIX_COUNT = 1 << 8;
   private static final int MAX_PREFIX_COUNT = 1 << 28;
   private static final long HASH_RADIX = 0xD6E8FEB86659FD93L;
@@ -110,12 +107,13 @@ public final class KeyEncoder {
                         dimensions.contains(dimension)
                             || (hasFixedAdvertiser && dimension == Dimension.ADVERTISER));
     boolean shrinksKeySpace = hasFixedAdvertiser || (dimensions.size() > 1 && !determinesTuple);
-    if (shrinksKeySpace
-        && scans.getRowCount() >= (long) MIN_ROWS_PER_COMPACTED_TUPLE * tupleCount
-        && scans.getMemory().tryReserve(KeyComponent.Compact.MAX_BYTES_PER_TUPLE * tupleCount)) {
-      addComponent(
-          new KeyComponent.Compact(dictionary, dimensions, query.advertiser(), scans.getMemory()),
-          dimensions);
+    KeyComponent compact =
+        shrinksKeySpace && scans.getRowCount() > 0
+            ? KeyComponent.Compact.tryCreate(
+                scans, dimensions, hasFixedAdvertiser ? query.advertiser() : null)
+            : null;
+    if (compact != null) {
+      addComponent(compact, dimensions);
     } else if (determinesTuple) {
       addComponent(new KeyComponent.Tuple(dictionary, group, tupleCount), dimensions);
     } else {
