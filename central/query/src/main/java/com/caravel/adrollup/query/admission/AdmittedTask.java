@@ -1,6 +1,5 @@
 package com.caravel.adrollup.query.admission;
 
-import java.util.concurrent.atomic.AtomicReference;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.JobControl;
 import com.caravel.adrollup.engine.schedule.Priority;
@@ -8,6 +7,7 @@ import com.caravel.adrollup.transport.Futures;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,9 @@ final class AdmittedTask implements JobControl {
   private final AtomicLong threadMs = new AtomicLong();
   private AdmissionQueue.@Nullable Ticket ticket;
 
-  /** Every worker updates it after each task, and a lock would make them wait for a preempted one. */
+  /**
+   * Every worker updates it after each task, and a lock would make them wait for a preempted one.
+   */
   private final AtomicReference<WorkProgress> progress = new AtomicReference<>(WorkProgress.NONE);
 
   /** Never reset, so that a task does not regain a priority as its remaining work shrinks. */
@@ -156,7 +158,8 @@ final class AdmittedTask implements JobControl {
 
   private void updateCost() {
     long costMs =
-        Math.max(threadMs.get(), progress.get().completedNanos() / 1_000_000) + predictRemainingMs();
+        Math.max(threadMs.get(), progress.get().completedNanos() / 1_000_000)
+            + predictRemainingMs();
     long previousMs = maxCostMs.getAndAccumulate(costMs, Math::max);
     if (costMs > previousMs
         && session.needsTimeoutPredictor(costMs)

@@ -49,6 +49,7 @@ public final class Memtable {
   private final SupersededIndex supersededIndex = new SupersededIndex();
   private final ChunkSavedTimes savedTimes = new ChunkSavedTimes();
   private final SectionRollupCache rollups = new SectionRollupCache();
+  private final SectionRowCache sectionRows = new SectionRowCache();
   private RowBuffer[] chunks = new RowBuffer[4];
   private LongBuffer[] chunkKeys = new LongBuffer[4];
   private int chunkCount;
@@ -90,6 +91,10 @@ public final class Memtable {
     return rollups;
   }
 
+  SectionRowCache getSectionRows() {
+    return sectionRows;
+  }
+
   ChunkSavedTimes getSavedTimes() {
     return savedTimes;
   }
@@ -116,7 +121,10 @@ public final class Memtable {
 
   /** Returns the approximate heap size. Thread-safe. */
   public long getHeapBytes() {
-    return arena.getAllocatedBytes() + indexBytes + rollups.getByteCount();
+    return arena.getAllocatedBytes()
+        + indexBytes
+        + rollups.getByteCount()
+        + sectionRows.getByteCount();
   }
 
   /** Returns zeroed rows for a later {@link #addChunk}. Thread-safe. */

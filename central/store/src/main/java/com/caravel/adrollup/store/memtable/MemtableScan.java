@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ToIntFunction;
 
 /** A scan of selected rows of one memtable section, in arrival order. */
 final class MemtableScan implements Scan {
@@ -120,25 +121,30 @@ final class MemtableScan implements Scan {
 
   @Override
   public void readTimesMs(ReadBuffers buffers, int startRow, int rowCount, long[] target) {
-    readWords(RowBuffer.TIME_WORD, startRow, rowCount, target);
+    readWords(_ -> RowBuffer.TIME_WORD, startRow, rowCount, target);
   }
 
   @Override
   public void readTupleCodes(
       ReadBuffers buffers, DimensionGroup group, int startRow, int rowCount, int[] target) {
     int groupIndex = group.getIndex();
-    for (int index = 0; index < rowCount; index++) {
-      int reference = references[startRow + index];
-      target[index] =
-          Memtable.getChunk(chunks, reference)
-              .getTupleCode(Memtable.getChunkRow(reference), groupIndex);
+    for (int index = 0; index < rowCount; ) {
+      RowBuffer chunk = Memtable.getChunk(chunks, references[startRow + index]);
+      for (int end = findChunkEnd(startRow, index, rowCount); index < end; index++) {
+        target[index] =
+            chunk.getTupleCode(Memtable.getChunkRow(references[startRow + index]), groupIndex);
+      }
     }
   }
 
   @Override
   public void readTypeCodes(ReadBuffers buffers, int startRow, int rowCount, int[] target) {
-    for (int index = 0; index < rowCount; index++) {
-      target[index] = RowBuffer.decodeType(readWord(startRow + index, RowBuffer.HEADER_WORD));
+    for (int index = 0; index < rowCount; ) {
+      RowBuffer chunk = Memtable.getChunk(chunks, references[startRow + index]);
+      for (int end = findChunkEnd(startRow, index, rowCount); index < end; index++) {
+        int row = Memtable.getChunkRow(references[startRow + index]);
+        target[index] = RowBuffer.decodeType(chunk.getWord(row, RowBuffer.HEADER_WORD));
+      }
     }
   }
 
@@ -147,18 +153,14 @@ final class MemtableScan implements Scan {
       ReadBuffers buffers, Measure measure, int startRow, int rowCount, long[] target) {
     int typeCode = measure.getTypeCode();
     if (typeCode >= 0) {
+      readWords(_ -> RowBuffer.HEADER_WORD, startRow, rowCount, target);
       for (int index = 0; index < rowCount; index++) {
-        target[index] = RowBuffer.decodeType(readWord(startRow + index, RowBuffer.HEADER_WORD));
+        target[index] = RowBuffer.decodeType(target[index]);
       }
       Measures.convertTypesToCounts(target, rowCount, typeCode);
       return 1;
     }
-    for (int index = 0; index < rowCount; index++) {
-      int reference = references[startRow + index];
-      RowBuffer chunk = Memtable.getChunk(chunks, reference);
-      int word = chunk.findAmountWord(measure);
-      target[index] = word < 0 ? 0 : chunk.getWord(Memtable.getChunkRow(reference), word);
-    }
+    readWords(chunk -> chunk.findAmountWord(measure), startRow, rowCount, target);
     return countMagnitudeBits(target, rowCount);
   }
 
@@ -173,10 +175,27 @@ final class MemtableScan implements Scan {
     return Long.SIZE - Long.numberOfLeadingZeros(magnitudes);
   }
 
-  private void readWords(int word, int startRow, int rowCount, long[] target) {
-    for (int index = 0; index < rowCount; index++) {
-      target[index] = readWord(startRow + index, word);
+  /** Reads the word that {@code wordFinder} gives for each chunk, or 0 if that is negative. */
+  private void readWords(
+      ToIntFunction<RowBuffer> wordFinder, int startRow, int rowCount, long[] target) {
+    for (int index = 0; index < rowCount; ) {
+      RowBuffer chunk = Memtable.getChunk(chunks, references[startRow + index]);
+      int word = wordFinder.applyAsInt(chunk);
+      for (int end = findChunkEnd(startRow, index, rowCount); index < end; index++) {
+        target[index] =
+            word < 0 ? 0 : chunk.getWord(Memtable.getChunkRow(references[startRow + index]), word);
+      }
     }
+  }
+
+  /** Returns the end of the rows from {@code index} on, of {@code startRow}, that share a chunk. */
+  private int findChunkEnd(int startRow, int index, int rowCount) {
+    int chunkIndex = references[startRow + index] >>> Memtable.CHUNK_ROW_BITS;
+    int end = index + 1;
+    while (end < rowCount && references[startRow + end] >>> Memtable.CHUNK_ROW_BITS == chunkIndex) {
+      end++;
+    }
+    return end;
   }
 
   private long readWord(int row, int word) {

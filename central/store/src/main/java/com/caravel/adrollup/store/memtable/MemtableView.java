@@ -129,11 +129,18 @@ public final class MemtableView {
 
   private Scan scanRows(int sectionId, int startRow, int endRow, long fromMs, long toMs) {
     RowSelection selection = new RowSelection(fromMs, toMs, endRow - startRow, false);
-    sections.forEachRun(
-        sectionId,
-        startRow,
-        endRow,
-        (_, reference, count) -> selection.addRun(chunkKeys, reference, count));
+    if (endRow >= SectionRowCache.MIN_ROW_COUNT) {
+      selection.addRows(
+          memtable.getSectionRows().getRows(sections, chunkKeys, sectionId, endRow),
+          startRow,
+          endRow);
+    } else {
+      sections.forEachRun(
+          sectionId,
+          startRow,
+          endRow,
+          (_, reference, count) -> selection.addRun(chunkKeys, reference, count));
+    }
     return new MemtableScan(getDictionary(), chunks, layout.typeMask(), sectionId, selection);
   }
 

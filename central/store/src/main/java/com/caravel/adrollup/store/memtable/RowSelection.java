@@ -37,6 +37,24 @@ final class RowSelection {
     }
   }
 
+  /** Considers the rows [startRow, endRow), which must fit in maxRowCount, without sort keys. */
+  void addRows(SectionRowCache.Rows rows, int startRow, int endRow) {
+    int count = rowCount;
+    long minMs = minTimeMs;
+    long maxMs = maxTimeMs;
+    for (int row = startRow; row < endRow; row++) {
+      long timeMs = rows.timesMs()[row];
+      if (timeMs >= fromMs && timeMs < toMs) {
+        references[count++] = rows.references()[row];
+        minMs = Math.min(minMs, timeMs);
+        maxMs = Math.max(maxMs, timeMs);
+      }
+    }
+    rowCount = count;
+    minTimeMs = minMs;
+    maxTimeMs = maxMs;
+  }
+
   /** Adds a row without its sort key, even beyond the initial maxRowCount. */
   void addRow(int reference, long timeMs) {
     if (rowCount == references.length) {
