@@ -4,6 +4,7 @@ import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.JobControl;
 import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.transport.Futures;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -65,7 +66,7 @@ final class AdmittedTask implements JobControl {
 
   @Override
   public long getRank() {
-    return session.computeRank(progress.get().remainingNanos());
+    return session.computeRank(getProgress().remainingNanos());
   }
 
   @Override
@@ -114,11 +115,11 @@ final class AdmittedTask implements JobControl {
 
   @Override
   public long getCompletedNanos() {
-    return progress.get().completedNanos();
+    return getProgress().completedNanos();
   }
 
   WorkProgress getProgress() {
-    return progress.get();
+    return Objects.requireNonNull(progress.get());
   }
 
   /** Returns the time for which the task has occupied threads, running or waiting for the disk. */
@@ -128,7 +129,7 @@ final class AdmittedTask implements JobControl {
 
   /** Returns the thread time of the announced work that remains. */
   long predictRemainingMs() {
-    return session.predictThreadMs(progress.get().remainingNanos());
+    return session.predictThreadMs(getProgress().remainingNanos());
   }
 
   QueryClass getQueryClass() {
@@ -158,8 +159,7 @@ final class AdmittedTask implements JobControl {
 
   private void updateCost() {
     long costMs =
-        Math.max(threadMs.get(), progress.get().completedNanos() / 1_000_000)
-            + predictRemainingMs();
+        Math.max(threadMs.get(), getProgress().completedNanos() / 1_000_000) + predictRemainingMs();
     long previousMs = maxCostMs.getAndAccumulate(costMs, Math::max);
     if (costMs > previousMs
         && session.needsTimeoutPredictor(costMs)
