@@ -167,6 +167,7 @@ final class ClusterDriver extends TargetCluster {
         "striped_query_cost=5ms",
         "serving_min_day_rows=1",
         "serving_partition_rows=5000",
+        "serving_span_days=2",
         "store_flush_interval=" + ClosedDays.FLUSH_INTERVAL.toMillis() + "ms",
         "store_scrub_interval=5s",
         "reconcile_interval=15s",
