@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies this replica before a statement needs it, as it would after the loss of a peer: the
- * closed times after a copy from a peer, and the range of a statement that had to omit it.
+ * closed times after a copy from a peer, and the range of a statement that had to omit it or to
+ * recount it.
  */
 final class BackgroundVerification {
   private static final long RETRY_DELAY_MS = 10_000;

@@ -158,6 +158,14 @@ final class RecountingReader implements ReconciledView.Reader {
             : AUDIT_TIMEOUT_MS;
     ReconciledView.Sources sources = audit.awaitAudit(scope, batchesByNode, timeoutMs);
     checkNotRepaired(changedHoursByNode.keySet());
+    // A recount records nothing, so later statements would repeat it.
+    new TreeMap<>(scope.responsesByNode())
+        .forEach(
+            (node, response) -> {
+              if (!response.verified()) {
+                gate.requestVerification(node, scope.range());
+              }
+            });
     LOGGER.info(
         "A statement's changed hours were compared with the peers in {} ms, and audited in {} ms",
         comparedMs - startMs,

@@ -118,15 +118,20 @@ public final class StatementGate {
     Map<String, ReconcileProtocol.CheckResponse> responsesByNode =
         pollReplicas(topology, List.of(span));
     checkBilledBatches(topology, billed, cutOffGroups, responsesByNode);
+    List<String> unverifiedNodes =
+        responsesByNode.entrySet().stream()
+            .filter(entry -> !entry.getValue().verified())
+            .map(Map.Entry::getKey)
+            .sorted()
+            .toList();
     // Like a stopped replica, one that has yet to verify span, as on a new disk, is not read.
-    Set<String> answeringNodes = Set.copyOf(responsesByNode.keySet());
+
     if (!retainQuorum(topology, responsesByNode, ReconcileProtocol.CheckResponse::verified)
         && !retainQuorum(
             topology, responsesByNode, response -> response.verified() || response.recountable())) {
       throw startReconciliation(span);
     }
-    answeringNodes.stream()
-        .sorted()
+    unverifiedNodes.stream()
         .filter(name -> !responsesByNode.containsKey(name))
         .forEach(name -> requestVerification(name, span));
     omitUnauditedReplicas(topology, responsesByNode);
@@ -229,7 +234,8 @@ public final class StatementGate {
     }
   }
 
-  private void requestVerification(String nodeName, TimeRange range) {
+  /** Does not block. */
+  void requestVerification(String nodeName, TimeRange range) {
     var _ =
         environment
             .rpc()
