@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving;
 
+import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.serving.lifecycle.LayoutCatalog;
 import com.caravel.adrollup.serving.lifecycle.TableMaintainer;
@@ -13,6 +14,7 @@ import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -81,6 +83,11 @@ public final class ServingService {
   /** Runs reports on this node's tables for some seconds, and completes with their number. */
   public CompletableFuture<Integer> warmUpScans() {
     return Futures.composeOn(environment.loop(), router::warmUpScans);
+  }
+
+  /** See {@link TableRecounter#recountTables}. */
+  public CompletableFuture<List<String>> recountTables(TimeRange range) {
+    return Futures.composeOn(environment.loop(), () -> recounter.recountTables(range));
   }
 
   public CompletableFuture<ServingStatus> fetchStatus() {

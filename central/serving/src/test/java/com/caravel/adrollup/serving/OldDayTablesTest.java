@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.StoreSnapshot;
@@ -61,6 +62,37 @@ class OldDayTablesTest {
     assertThat(cluster.sumStatuses(ServingStatus::recountCount)).isPositive();
     assertThat(ServingCluster.countServingRows(cluster.checkRequest("central-1", createRequest())))
         .isPositive();
+  }
+
+  @Test
+  void aRequestedRecountReportsEachWrongTableOnce() {
+    FIRST_SHARD.forEach(name -> restartNode(name, WrongExports::wrapSnapshot));
+    cluster.waitForTables();
+    FIRST_SHARD.forEach(name -> restartNode(name, UnaryOperator.identity()));
+    cluster.waitForTables();
+
+    assertThat(recountDay(DAY_START_MS + ServingCluster.DAY_MS)).isEmpty();
+    assertThat(recountDay(DAY_START_MS)).singleElement().asString().contains("other sums");
+
+    cluster.waitForTables();
+    assertThat(recountDay(DAY_START_MS)).isEmpty();
+    assertThat(cluster.sumStatuses(ServingStatus::recountCount)).isEqualTo(1);
+    assertThat(ServingCluster.countServingRows(cluster.checkRequest("central-1", createRequest())))
+        .isPositive();
+  }
+
+  @Test
+  void aRequestedRecountDeletesADamagedTableWithoutReportingIt() throws IOException {
+    cluster.waitForTables();
+    for (String nodeName : cluster.listRunningNodes()) {
+      for (String path : cluster.listTableFiles(nodeName)) {
+        cluster.corruptFile(nodeName, path);
+      }
+    }
+
+    assertThat(recountDay(DAY_START_MS)).isEmpty();
+    assertThat(cluster.sumStatuses(ServingStatus::corruptCount)).isPositive();
+    assertThat(cluster.sumStatuses(ServingStatus::recountCount)).isZero();
   }
 
   @Test
@@ -140,6 +172,18 @@ class OldDayTablesTest {
       }
     }
     cluster.startNode(nodeName);
+  }
+
+  private List<String> recountDay(long dayStartMs) {
+    TimeRange day = new TimeRange(dayStartMs, dayStartMs + ServingCluster.DAY_MS);
+    return cluster.listRunningNodes().stream()
+        .flatMap(
+            name ->
+                cluster
+                    .simulation
+                    .await(cluster.getNode(name).serving().recountTables(day))
+                    .stream())
+        .toList();
   }
 
   private void restartNode(String nodeName, UnaryOperator<StoreSnapshot> snapshotWrapper) {

@@ -80,6 +80,10 @@ public final class Reconciler implements AutoCloseable {
     return threads.createFactory("reconcile", Threads.Kind.COMPUTING);
   }
 
+  public void setServingTableCheck(ServingTableCheck check) {
+    replicaReconciler.setServingTableCheck(check);
+  }
+
   /** Starts the schedules. The node that starts a scheduled run also searches for repeats. */
   public void start(RepeatFinder repeats) {
     startBackgroundTask(

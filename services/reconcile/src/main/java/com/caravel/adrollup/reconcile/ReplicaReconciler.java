@@ -63,6 +63,7 @@ final class ReplicaReconciler implements AutoCloseable {
   private volatile boolean hasCleanPass;
 
   private volatile long lastAuditTimeMs;
+  private volatile ServingTableCheck tableCheck = ServingTableCheck.NONE;
 
   ReplicaReconciler(
       NodeEnvironment environment, Replica replica, FailureDetector detector, RepairRecords repairs)
@@ -154,6 +155,10 @@ final class ReplicaReconciler implements AutoCloseable {
   TaskStatus runBackgroundPass(TimeRange range) throws InterruptedException {
     var request = new ReconcileProtocol.PassRequest(0, range, RunKind.BACKGROUND, false);
     return Futures.await(passes.submitTask(state -> runPass(request, state)));
+  }
+
+  void setServingTableCheck(ServingTableCheck check) {
+    tableCheck = check;
   }
 
   VerifiedContents getVerifiedContents() {
@@ -300,6 +305,11 @@ final class ReplicaReconciler implements AutoCloseable {
   private void runPass(ReconcileProtocol.PassRequest request, TaskState state)
       throws IOException, InterruptedException {
     var client = new ReplicaClient(environment, detector, request.kind().getNodeTimeoutMs());
+    // All nodes start together, so that they share the replicas' reads for an advertiser's
+    // partitions.
+    CompletableFuture<List<String>> wrongTables =
+        (request.kind() == RunKind.FULL ? tableCheck : ServingTableCheck.NONE)
+            .recountTables(request.range());
     verified =
         new ReplicaPass(client, replica, request, verified, segments, state, repairs)
             .verifyRange(schedule);
@@ -312,6 +322,10 @@ final class ReplicaReconciler implements AutoCloseable {
       hasCleanPass = true;
     }
     VerifiedContents.FILE.write(environment.disk(), verified);
+    // Statements read no table, so a wrong one leaves this replica verified.
+    for (String detail : Futures.await(wrongTables)) {
+      state.addDifference(new Difference(Difference.Kind.ROLLUP, environment.nodeName(), detail));
+    }
   }
 
   private void recordDifference() {

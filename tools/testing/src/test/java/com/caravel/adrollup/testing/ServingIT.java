@@ -93,6 +93,10 @@ class ServingIT {
       checkAsyncReportAndSuggestions();
       waitForTables();
 
+      double recountCount = sumMetric("adrollup_serving_recounts_total");
+      assertThat(commands.runSuccessfully("reconcile", "--full")).contains("Differences: 0");
+      assertThat(sumMetric("adrollup_serving_recounts_total")).isGreaterThan(recountCount + 1);
+
       corruptTables("central-1");
       commands.runSuccessfully("local", "stop", "central-5");
       checkRandomReports();

@@ -35,6 +35,7 @@ import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.server.query.QueryRoutes;
+import com.caravel.adrollup.serving.ServingService;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.util.List;
@@ -74,6 +75,9 @@ public final class BillingFeature implements Feature {
             catalog,
             rawEvents::countConflicts);
     node.addResource(services);
+    services
+        .reconciler()
+        .setServingTableCheck(node.getComponent(ServingService.class)::recountTables);
     node.addComponent(RepeatFinder.class, services.repeats());
     node.addComponent(OpenVoids.class, services.openVoids());
     node.addComponent(StatementGate.class, services.gate());

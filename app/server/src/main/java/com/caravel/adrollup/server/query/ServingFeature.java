@@ -38,6 +38,7 @@ public final class ServingFeature implements Feature {
             node.getComponent(QueryService.class), node.getComponent(Replica.class)::getStoreBytes);
     node.getMetrics().addSource(sink -> addMetrics(service.fetchStatus().join(), sink));
     service.setAdvertiserZones(node.getComponent(Replica.class).getAdvertiserZones());
+    node.addComponent(ServingService.class, service);
     service.start();
     scheduleWarmUp(node.getComponent(QueryService.class), service);
   }

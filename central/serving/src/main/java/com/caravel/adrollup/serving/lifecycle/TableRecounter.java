@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving.lifecycle;
 
+import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.serving.placement.TableKey;
 import com.caravel.adrollup.serving.table.CorruptTableException;
 import com.caravel.adrollup.transport.Access;
@@ -9,17 +10,21 @@ import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Now and then verifies a random table of a sealed day against the shards' raw rows again.
- * Checksums show only that a table is unchanged, and this that it is right. Confined to the event
- * loop.
+ * Verifies tables of sealed days against the shards' raw rows again: now and then a random one, and
+ * all on request. Checksums show only that a table is unchanged, and this that it is right.
+ * Confined to the event loop.
  */
 public final class TableRecounter {
   private static final Logger LOGGER = LoggerFactory.getLogger(TableRecounter.class);
@@ -27,6 +32,13 @@ public final class TableRecounter {
 
   /** A recount is followed by a pause of this many times its duration. */
   private static final int PAUSE_FACTOR = 100;
+
+  private static final int MAX_FAILURE_COUNT = 3;
+
+  /** Archived days come last, and all nodes reach an advertiser's partitions at about one time. */
+  private static final Comparator<StoredTable> RECOUNT_ORDER =
+      Comparator.comparingLong((StoredTable table) -> -table.getId().key().dayStartMs())
+          .thenComparingInt(table -> -table.getId().key().slot().partitionCount());
 
   private static final long DISCARD_TIMEOUT_MS = 5_000;
   private static final Endpoint<TableId, Empty> DISCARD =
@@ -82,8 +94,57 @@ public final class TableRecounter {
     List<StoredTable> tables = store.listAllTables().stream().filter(this::isCurrent).toList();
     nextRound = tables.isEmpty() ? round + MIN_PAUSE_ROUND_COUNT : Long.MAX_VALUE;
     if (!tables.isEmpty()) {
-      recountTable(tables.get(environment.random().nextInt(tables.size())));
+      long startRound = round;
+      var _ =
+          recountTable(tables.get(environment.random().nextInt(tables.size())))
+              .whenComplete(
+                  (_, _) ->
+                      nextRound =
+                          round
+                              + Math.max(
+                                  MIN_PAUSE_ROUND_COUNT, PAUSE_FACTOR * (round - startRound)));
     }
+  }
+
+  /**
+   * Recounts this node's share of the tables of the sealed days that overlap {@code range}, and
+   * describes each wrong one, which it has deleted. It skips a table whose rows the shards cannot
+   * send, such as an archived day's, and ends after several of those in a row. It never fails.
+   */
+  public CompletableFuture<List<String>> recountTables(TimeRange range) {
+    Iterator<StoredTable> tables =
+        store.listVerifiedTables().stream()
+            .filter(
+                table -> {
+                  TableKey key = table.getId().key();
+                  return key.dayStartMs() < range.toMs()
+                      && key.dayStartMs() + TableKey.DAY_MS > range.fromMs()
+                      && isFirstHolder(key);
+                })
+            .sorted(RECOUNT_ORDER)
+            .iterator();
+    List<String> descriptions = new ArrayList<>();
+    AtomicInteger failureCount = new AtomicInteger();
+    return Futures.repeatWhile(
+            environment.loop(),
+            () -> {
+              if (!tables.hasNext() || failureCount.get() == MAX_FAILURE_COUNT) {
+                return CompletableFuture.completedFuture(false);
+              }
+              StoredTable table = tables.next();
+              return !isCurrent(table)
+                  ? CompletableFuture.completedFuture(true)
+                  : recountTable(table)
+                      .handle(
+                          (description, failure) -> {
+                            failureCount.set(failure == null ? 0 : failureCount.get() + 1);
+                            if (failure == null) {
+                              description.ifPresent(descriptions::add);
+                            }
+                            return true;
+                          });
+            })
+        .thenApply(_ -> descriptions);
   }
 
   private boolean isCurrent(StoredTable table) {
@@ -96,58 +157,84 @@ public final class TableRecounter {
         && layout.getGoal(key.slot()).version() == table.getId().version();
   }
 
-  private void recountTable(StoredTable table) {
+  /** The copies of a table have the same bytes, so one holder recounts it. */
+  private boolean isFirstHolder(TableKey key) {
+    return catalog.getPlacement().listHolders(key.slot()).stream()
+        .filter(name -> name.equals(environment.nodeName()) || catalog.isReachable(name))
+        .limit(1)
+        .anyMatch(environment.nodeName()::equals);
+  }
+
+  /**
+   * Completes with a description of {@code table} if it is wrong, after deleting its copies. Fails
+   * if the shards do not answer.
+   */
+  private CompletableFuture<Optional<String>> recountTable(StoredTable table) {
     TableKey key = table.getId().key();
     DayLayout layout = Objects.requireNonNull(catalog.findLayout(key));
-    long startRound = round;
-    var _ =
-        Futures.invokeSafely(
-                () ->
-                    new SealReader(
-                            environment,
-                            catalog,
-                            layout,
-                            maintainer.getLane(key, layout),
-                            key,
-                            layout.getGoal(key.slot()),
-                            table.getManifest().omittedDimensions())
-                        .verifyTable(table, /* candidates= */ List.of())
-                        .thenApply(_ -> true))
-            .whenComplete(
-                (_, failure) -> {
-                  nextRound =
-                      round + Math.max(MIN_PAUSE_ROUND_COUNT, PAUSE_FACTOR * (round - startRound));
-                  if (failure == null) {
-                    recountCount++;
-                  } else if (Futures.unwrap(failure) instanceof CorruptTableException corruption) {
-                    discardCopies(table, corruption);
-                  } else {
-                    LOGGER.debug(
-                        "The recount of {} failed: {}", key, Futures.unwrap(failure).toString());
-                  }
-                });
+    return Futures.invokeSafely(
+            () ->
+                new SealReader(
+                        environment,
+                        catalog,
+                        layout,
+                        maintainer.getLane(key, layout),
+                        key,
+                        layout.getGoal(key.slot()),
+                        table.getManifest().omittedDimensions())
+                    .verifyTable(table, /* candidates= */ List.of())
+                    .thenApply(
+                        _ -> {
+                          recountCount++;
+                          return Optional.<String>empty();
+                        }))
+        .exceptionallyCompose(
+            failure -> {
+              if (Futures.unwrap(failure) instanceof CorruptTableException corruption) {
+                return handleMismatch(table, corruption);
+              }
+              LOGGER.info("The recount of {} failed: {}", key, Futures.unwrap(failure).toString());
+              return CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  /** A table that is damaged only here, or has been replaced meanwhile, is not wrong. */
+  private CompletableFuture<Optional<String>> handleMismatch(
+      StoredTable table, CorruptTableException corruption) {
+    return new TableScrubber(environment, store)
+        .scrubTable(table)
+        .thenCompose(
+            _ ->
+                table.equals(store.findVerified(table.getId().key()))
+                    ? discardCopies(table, corruption)
+                        .thenApply(_ -> Optional.ofNullable(corruption.getMessage()))
+                    : CompletableFuture.completedFuture(Optional.empty()));
   }
 
   /**
    * The other holders go first, because this node would otherwise copy the same table from them.
    */
-  private void discardCopies(StoredTable table, CorruptTableException corruption) {
-    var _ =
-        CompletableFuture.allOf(
-                catalog.getPlacement().listHolders(table.getId().key().slot()).stream()
-                    .filter(name -> !name.equals(environment.nodeName()))
-                    .map(
-                        name ->
-                            environment
-                                .rpc()
-                                .call(
-                                    name,
-                                    Lane.CONTROL,
-                                    DISCARD,
-                                    Message.of(table.getId()),
-                                    DISCARD_TIMEOUT_MS))
-                    .toArray(CompletableFuture<?>[]::new))
-            .whenComplete((_, _) -> discardTable(table, corruption));
+  private CompletableFuture<Boolean> discardCopies(
+      StoredTable table, CorruptTableException corruption) {
+    return CompletableFuture.allOf(
+            catalog.getPlacement().listHolders(table.getId().key().slot()).stream()
+                .filter(name -> !name.equals(environment.nodeName()))
+                .map(
+                    name ->
+                        environment
+                            .rpc()
+                            .call(
+                                name,
+                                Lane.CONTROL,
+                                DISCARD,
+                                Message.of(table.getId()),
+                                DISCARD_TIMEOUT_MS))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle(
+            (_, _) -> {
+              discardTable(table, corruption);
+              return true;
+            });
   }
 
   /**
