@@ -28,6 +28,7 @@ record ClusterReader(ConnectionConfig connection) {
   static final int MAX_CONCURRENT_CALLS = 32;
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(8);
+  private static final String CLUSTER_STATUS_PATH = "/v1/cluster/status";
 
   /** Connects to the central nodes only. With --data-dir it has the admin token. */
   static ClusterReader createForAdmin(ConnectionOptions options) throws IOException {
@@ -61,24 +62,45 @@ record ClusterReader(ConnectionConfig connection) {
     return Json.convertMessage(client.getJson("/v1/topology"), Topology.class);
   }
 
-  /** Takes a central node's view of all nodes, and directly asks those that it did not reach. */
+  /**
+   * Takes a central node's view of all nodes, and directly asks those that it did not reach. If that
+   * node is on the smaller side of a partition, it takes the view of one on the other side.
+   */
   ClusterView fetchView() throws IOException, InterruptedException {
     try (ApiClient client = createClient(connection)) {
       Topology topology = fetchTopology(client);
       ClusterStatus cluster;
       try {
-        cluster = Json.convertMessage(client.getJson("/v1/cluster/status"), ClusterStatus.class);
+        cluster = Json.convertMessage(client.getJson(CLUSTER_STATUS_PATH), ClusterStatus.class);
       } catch (IOException e) {
         cluster = ClusterStatus.listMembers(topology);
       }
-      return new ClusterView(
-          topology,
-          cluster.nodes().stream()
-              .gather(
-                  Gatherers.mapConcurrent(
-                      MAX_CONCURRENT_CALLS, member -> completeMember(member, topology)))
-              .toList());
+      ClusterView view = completeView(cluster, topology);
+      List<NodeView> centralNodes =
+          view.getNodes(topology.getCentralNodes().stream().map(NodeSpec::name).toList());
+      List<NodeView> cutOffNodes = centralNodes.stream().filter(NodeView::isCutOff).toList();
+      if (cutOffNodes.size() > centralNodes.stream().filter(node -> node.error() == null).count()) {
+        try {
+          NodeSpec other = topology.getCurrentOrRetiredNode(cutOffNodes.getFirst().name());
+          return completeView(
+              Json.convertMessage(callNode(other, "GET", CLUSTER_STATUS_PATH), ClusterStatus.class),
+              topology);
+        } catch (IOException _) {
+          // That node has failed meanwhile, so the first view is the only one.
+        }
+      }
+      return view;
     }
+  }
+
+  private ClusterView completeView(ClusterStatus cluster, Topology topology) {
+    return new ClusterView(
+        topology,
+        cluster.nodes().stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    MAX_CONCURRENT_CALLS, member -> completeMember(member, topology)))
+            .toList());
   }
 
   JsonNode callNode(NodeSpec node, String method, String path) throws IOException {
