@@ -2,6 +2,9 @@ package com.caravel.adrollup.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -23,15 +26,7 @@ class DemoIT {
           .isEqualTo(PosixFilePermissions.fromString("rw-------"));
 
       commands.runSuccessfully("local", "up", "--detach");
-      String table =
-          commands.runSuccessfully(
-              "query",
-              "--from",
-              "now-60d",
-              "--metrics",
-              "impressions,clicks,conversions",
-              "--min-watermark",
-              "now");
+      String table = fetchCurrentCounts(commands);
       assertThat(
               Pattern.compile(" +")
                   .splitAsStream(table.lines().toList().get(1).strip())
@@ -62,5 +57,27 @@ class DemoIT {
       assertThat(commands.runCommand("local", "up", "--set", "max_lagg=1s").output())
           .contains("Unknown setting 'max_lagg'");
     }
+  }
+
+  /**
+   * A node waits only 5 s for a watermark, which 21 cold processes on a busy machine can exceed. So
+   * this repeats the query after that refusal, as the API asks, and after no other.
+   */
+  private static String fetchCurrentCounts(CommandRunner commands) throws IOException {
+    Instant deadline = Instant.now().plus(Duration.ofMinutes(2));
+    CommandRunner.CommandResult result;
+    do {
+      result =
+          commands.runCommand(
+              "query",
+              "--from",
+              "now-60d",
+              "--metrics",
+              "impressions,clicks,conversions",
+              "--min-watermark",
+              "now");
+    } while (result.output().contains("watermark_not_reached") && Instant.now().isBefore(deadline));
+    assertThat(result.exitCode()).as(result.output()).isZero();
+    return result.output();
   }
 }
