@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # Times topology changes on a local cluster under the benchmark's checked load.
-# Usage: benchmarks/topology-changes.sh CHANGES [OPTION OF 'bin/benchmark run']...
+# Usage: tools/benchmarks/topology-changes.sh CHANGES [OPTION OF 'bin/benchmark run']...
 # CHANGES is none, replace, split or replace,split.
 set -euo pipefail
-bin_directory=$(dirname "$(readlink -f "$0")")/../bin
+bin_directory=$(dirname "$(readlink -f "$0")")/../../bin
 changes=${1:?CHANGES is none, replace, split or replace,split}
 work_directory=$(mktemp -d)
 data_directory=$work_directory/cluster

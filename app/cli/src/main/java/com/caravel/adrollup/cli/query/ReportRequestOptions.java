@@ -96,7 +96,7 @@ public final class ReportRequestOptions {
   @Option(names = "--week-start", paramLabel = "DAY", description = "Default: monday.")
   private @Nullable String weekStart;
 
-  @Option(names = "--source", paramLabel = "raw", description = "Recount from raw rows.")
+  @Option(names = "--source", paramLabel = "raw|shards", description = "Recount from raw rows, or answer without serving tables.")
   private @Nullable String source;
 
   /** Returns the request body. The server validates names and values. */
