@@ -194,3 +194,23 @@ Striping: On cached data and one shard, five reports of over 2 CPU seconds were
 1.5 times faster striped, for 36% more CPU, and 1.25 times faster with one replica down. On two shards, the mean ad hoc query was 7% faster, for 14% more CPU.
 A top-N of many similar groups can be slower on a
 single shard, which otherwise needs no merge ([measurements](striped-reports.md)).
+
+## Sealing
+
+Single runs on a shared 32-core machine, with the data in memory.
+
+`bin/benchmark shard-day --seal` sealed the largest advertiser's 750M events of a production shard-day in 271 s, on the 4 background threads of 16 cores. That is 1.3 µs of CPU time per
+event, with the cube but with the verification switched off in the code. On 120M events, the verification was a quarter of 1.9 µs. Multiplied out, a whole shard-day
+takes about 10 minutes on 32 cores. Adoption has not been timed at that size.
+
+`bin/benchmark history` stores small days that have as many files as production's:
+
+| Sealed days | Segments | Opening the store | A commit | Mappings | Heap |
+|---|---|---|---|---|---|
+| 112 | 2,240 | 0.24 s | 0.4 ms, 268 bytes | 2,816 | 32 MiB |
+| 1,126 (37 months) | 22,520 | 1.2 s | 3.1 ms, 269 bytes | 4,437 | 94 MiB |
+
+## Raw exports
+
+An event takes about 64 bytes of the file, 1 to 2 µs of one thread on its shard, and 2 to 4 µs
+on the node that answers, which uses a quarter of its cores.

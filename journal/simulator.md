@@ -58,3 +58,15 @@ the fixes, 6,000 seeds of this mode passed, as did 100,000 new ordinary seeds an
 |---|---|---|
 | A purged advertiser had a cost of -5 until the next flush | Planning hid its segments, but not the retractions and rows in the memtables. | It needs a query during a slow flush, and a correction in that memtable. |
 | A home replica answered without events before its watermark | Its copy from the shards started at a floor computed from the wall clock, not at the store's own floor. | It needs a clock that jumps forward and back between two maintenance rounds. |
+
+## The largest runs
+
+400 seeds from 930,001 pass in each mode: with `--tiers` since the [fix of an expiry's race](bugs/expiry-diverges-replicas.md), and otherwise at commit f32b683b.
+
+The largest run is of release 0.1.0 (commit ccd1362), as six concurrent processes on a 32-core machine:
+
+| Seeds | Result | Size | Cost |
+|---|---|---|---|
+| 100,000 from 8,000,001 | All pass | 1.6 million faults, 8.8 million saved batches, 2.3 million checked answers (12% `partial`, 13% from rollups) | 772 s; 0.2 s of CPU a seed |
+| 3,000 from 8,300,001, with `--topology-changes` | All pass | 64,000 faults, 147,000 checked answers | 0.6 s a seed |
+| 3,000 from 8,200,001, with `--tiers` | All pass | 64,000 faults, 557,000 checked answers (19% from rollups), 68,000 archive objects | 0.8 s a seed |
