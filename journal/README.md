@@ -92,6 +92,7 @@ A file describes the code as it was when the decision was made; [the manual](../
 ## Interfaces for reports
 
 - [SQL](sql.md)
+- [Each feature through each interface](interfaces.md)
 - [Report shapes](report-shapes.md)
 - [Comparing two ranges](report-comparison.md)
 - [Asynchronous reports and drill-down](asynchronous-reports.md)
