@@ -68,10 +68,6 @@ public final class NodeHealth {
     return slow;
   }
 
-  public boolean isStale() {
-    return stale;
-  }
-
   public boolean isDegraded() {
     return slow || stale;
   }

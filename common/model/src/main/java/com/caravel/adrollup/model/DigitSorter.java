@@ -1,9 +1,7 @@
 package com.caravel.adrollup.model;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 
@@ -13,8 +11,6 @@ import java.util.function.IntUnaryOperator;
  * no comparator is called.
  */
 public final class DigitSorter {
-  private static final int TEXT_BYTES_PER_DIGIT = 3;
-
   private final List<IntUnaryOperator> digits;
   private final long[] entries;
   private final int limit;
@@ -62,27 +58,6 @@ public final class DigitSorter {
   /** Returns the indexes of UTF-8 {@code values} in code point order. */
   public static int[] sortTexts(byte[][] values) {
     return TextSorter.sortTexts(values);
-  }
-
-  /**
-   * Like {@link #sortTexts(byte[][])}, for values of up to maxLength bytes that are read on demand.
-   */
-  public static int[] sortTexts(int count, IntFunction<byte[]> values, int maxLength) {
-    List<IntUnaryOperator> digits = new ArrayList<>();
-    for (int start = 0; start < maxLength; start += TEXT_BYTES_PER_DIGIT) {
-      int offset = start;
-      digits.add(item -> readTextDigit(values.apply(item), offset));
-    }
-    return sortItems(count, digits, count);
-  }
-
-  /** Uses 9 bits per byte, so that the end of a string sorts before a zero byte. */
-  private static int readTextDigit(byte[] value, int offset) {
-    int digit = 0;
-    for (int index = offset; index < offset + TEXT_BYTES_PER_DIGIT; index++) {
-      digit = (digit << 9) | (index < value.length ? Byte.toUnsignedInt(value[index]) + 1 : 0);
-    }
-    return digit;
   }
 
   private void sortRange(int start, int end, int level) {

@@ -96,7 +96,10 @@ public final class ReportRequestOptions {
   @Option(names = "--week-start", paramLabel = "DAY", description = "Default: monday.")
   private @Nullable String weekStart;
 
-  @Option(names = "--source", paramLabel = "raw|shards", description = "Recount from raw rows, or answer without serving tables.")
+  @Option(
+      names = "--source",
+      paramLabel = "raw|shards",
+      description = "Recount from raw rows, or answer without serving tables.")
   private @Nullable String source;
 
   /** Returns the request body. The server validates names and values. */

@@ -63,8 +63,8 @@ record ClusterReader(ConnectionConfig connection) {
   }
 
   /**
-   * Takes a central node's view of all nodes, and directly asks those that it did not reach. If that
-   * node is on the smaller side of a partition, it takes the view of one on the other side.
+   * Takes a central node's view of all nodes, and directly asks those that it did not reach. If
+   * that node is on the smaller side of a partition, it takes the view of one on the other side.
    */
   ClusterView fetchView() throws IOException, InterruptedException {
     try (ApiClient client = createClient(connection)) {

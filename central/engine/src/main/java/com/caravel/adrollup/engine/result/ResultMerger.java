@@ -1,7 +1,6 @@
 package com.caravel.adrollup.engine.result;
 
 import com.caravel.adrollup.model.query.Metric;
-import com.caravel.adrollup.model.query.ReportQuery;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,20 +36,6 @@ public final class ResultMerger {
   /** Returns the sum of {@code inputs}, in no particular order. */
   public static PartialResult mergeResults(List<PartialResult> inputs) {
     return new ResultMerger(inputs).buildResult();
-  }
-
-  /** Returns {@code groups} of {@code query}, summed by some of its keys: those of newQuery. */
-  public static PartialResult regroupRows(
-      PartialResult groups, ReportQuery query, ReportQuery newQuery) {
-    if (query.groupBy().equals(newQuery.groupBy())) {
-      return groups;
-    }
-    List<KeyColumn> keys =
-        newQuery.groupBy().stream()
-            .map(query.groupBy()::indexOf)
-            .map(groups::getKeyColumn)
-            .toList();
-    return mergeResults(List.of(groups.withKeys(keys))).withProfile(groups.getProfile());
   }
 
   /** Returns a test of whether a row of {@code groups} has the keys of a row of {@code members}. */

@@ -10,8 +10,6 @@ import com.caravel.adrollup.transport.DiskFile;
 import com.caravel.adrollup.transport.MappedFile;
 import java.io.Closeable;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -65,16 +63,6 @@ public final class DataFileWriter implements ByteSink, Closeable {
     if (position - syncedPosition >= SYNC_INTERVAL_BYTES) {
       file.sync();
       syncedPosition = position;
-    }
-  }
-
-  public void writeBytes(MemorySegment source) throws IOException {
-    for (long offset = 0; offset < source.byteSize(); offset += BUFFER_BYTES) {
-      byte[] part =
-          source
-              .asSlice(offset, Math.min(BUFFER_BYTES, source.byteSize() - offset))
-              .toArray(ValueLayout.JAVA_BYTE);
-      writeBytes(part, part.length);
     }
   }
 

@@ -91,18 +91,6 @@ public final class TableScan implements Scan {
     return firstRow;
   }
 
-  /** Returns one scan per distinct time, which in a rollup is one per cell. */
-  public List<TableScan> splitByTime(ReadBuffers buffers) {
-    List<TableScan> parts = new ArrayList<>();
-    for (int start = firstRow; start < endRow; ) {
-      long timeMs = table.getValue(buffers, Columns.TIME, start);
-      int end = table.findRow(buffers, start, endRow, timeMs + 1);
-      parts.add(new TableScan(source, advertiser, retraction, start, end, timeMs, timeMs));
-      start = end;
-    }
-    return parts;
-  }
-
   @Override
   public Dictionary getDictionary() {
     return source.dictionary();

@@ -197,17 +197,6 @@ public record ReportQuery(
     return getRequiredDimensions().stream().filter(Dimension::isDeclared).toList();
   }
 
-  /**
-   * Returns whether the query groups by, filters on or sums a declared field, or selects by a
-   * formula.
-   */
-  public boolean usesDeclaredFields() {
-    return getRequiredDimensions().stream().anyMatch(Dimension::isDeclared)
-        || getRequiredSums().stream().anyMatch(Metric::isDeclared)
-        || selectsByFormula()
-        || filter.getEventTypes().stream().anyMatch(EventType::isDeclared);
-  }
-
   /** Returns the fields of {@code schema} that the query names, or that its formulas need. */
   public List<DeclaredField> listUsedFields() {
     if (schema.isEmpty()) {

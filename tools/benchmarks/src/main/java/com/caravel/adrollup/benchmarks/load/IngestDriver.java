@@ -33,9 +33,6 @@ public final class IngestDriver implements AutoCloseable {
 
   /** An acknowledged batch; attemptCount is 1 if it was never refused. */
   public record Sample(Timing timing, DeliveryPlan plan, long batchIndex, int attemptCount) {
-    public int getSiteIndex() {
-      return plan.getSiteIndex(batchIndex);
-    }
 
     /** Returns the batch's events without the retries of other batches' events. */
     public List<Event> getNewEvents() {

@@ -67,7 +67,8 @@ class ZonesIT {
       assertThatThrownBy(
               () -> sendRequest("central-4", ApiRequest.of("GET", "/v1/statements"), Duration.ZERO))
           .hasMessageContaining("documents_unavailable");
-      assertThat(commands.runCommand("status", "--url", cluster.getNode("central-1").url()).output())
+      assertThat(
+              commands.runCommand("status", "--url", cluster.getNode("central-1").url()).output())
           .contains("Zone x is down or cut off")
           .doesNotContain("Zone y", "Zone z");
       commands.runSuccessfully("local", "link", "heal", "x");
