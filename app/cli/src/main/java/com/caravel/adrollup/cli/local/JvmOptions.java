@@ -26,6 +26,11 @@ final class JvmOptions {
   private static final long MIN_HEAP_MIB = 512;
   private static final long MAX_HEAP_MIB = 30 << 10;
 
+  /** ZGC stalls allocations unless the heap has room for a whole concurrent collection. */
+  private static final long MIN_ZGC_HEAP_MIB = 10 << 10;
+
+  private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC\\b");
+
   private static final String VECTOR_MODULE_OPTION = "--add-modules=jdk.incubator.vector";
 
   // Ten times the defaults, so that C2 skips start-up code (journal/node-startup.md).
@@ -64,8 +69,11 @@ final class JvmOptions {
       options.addAll(
           List.of("-Xms" + heapMib + "m", "-XX:+UseTransparentHugePages", VECTOR_MODULE_OPTION));
       options.addAll(central ? List.of() : prepareSiteOptions(nodeCount, runDirectory));
-      if (central && topology.shards().size() > 1 && !overrides.contains("-Xmx")) {
-        options.addAll(getMultiShardOptions(topology.shards().size(), heapMib));
+      if (central && !overrides.contains("-Xmx")) {
+        options.addAll(
+            topology.shards().size() > 1
+                ? getMultiShardOptions(topology.shards().size(), heapMib)
+                : getSingleShardOptions(heapMib, overrides));
       }
     }
     if (Runtime.getRuntime().availableProcessors() >= SERVER_CORE_COUNT) {
@@ -85,6 +93,23 @@ final class JvmOptions {
   /** Returns the options that bin/adrollup gives every JVM. */
   static List<String> readCommonOptions() throws IOException {
     return readResource("jvm.options").lines().toList();
+  }
+
+  /**
+   * Returns the options of one of three replicas on a large machine. They build the same cubes at
+   * the same moment, so threads for all cores would starve reports, and G1 would pause each for up
+   * to a tenth of the time at the peak rate (journal/one-machine-tail.md).
+   */
+  private static List<String> getSingleShardOptions(long heapMib, String overrides) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    List<String> options = new ArrayList<>();
+    if (coreCount >= SERVER_CORE_COUNT) {
+      options.add("-XX:ActiveProcessorCount=" + coreCount / 2);
+      if (heapMib >= MIN_ZGC_HEAP_MIB && !COLLECTOR_OPTION.matcher(overrides).find()) {
+        options.add("-XX:+UseZGC");
+      }
+    }
+    return options;
   }
 
   /**

@@ -29,6 +29,11 @@ public final class QueryFeature implements Feature {
   /** Even interpreted code scans a smaller replica quickly. */
   private static final long MIN_WARM_UP_EVENT_COUNT = 500_000;
 
+  private static final long LATE_WARM_UP_POLL_INTERVAL_MS = 5_000;
+
+  /** A late warm-up competes with the first load, so it waits until reports can be large. */
+  private static final long MIN_LATE_WARM_UP_EVENT_COUNT = 10_000_000;
+
   @Override
   public List<Setting<?>> getSettings() {
     return QuerySettings.ALL;
@@ -78,6 +83,23 @@ public final class QueryFeature implements Feature {
                                 failure == null ? count + " queries" : failure.toString()));
           } else {
             service.setWarmingUp(false);
+            scheduleLateWarmUp(loop, replica, service);
+          }
+        });
+  }
+
+  /**
+   * Warms up a node that started empty. With several shards, {@link ServingFeature} does that once
+   * the node has tables, which a single shard may never get.
+   */
+  private static void scheduleLateWarmUp(EventLoop loop, Replica replica, QueryService service) {
+    loop.schedule(
+        LATE_WARM_UP_POLL_INTERVAL_MS,
+        () -> {
+          if (replica.getStatus().getStoredEventCount() < MIN_LATE_WARM_UP_EVENT_COUNT) {
+            scheduleLateWarmUp(loop, replica, service);
+          } else if (service.getEnvironment().topology().getActiveShards().size() == 1) {
+            var _ = service.warmUpEngineOnce();
           }
         });
   }
