@@ -3,6 +3,9 @@ package com.caravel.adrollup.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.IntStream;
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.ConflictOrder;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
@@ -155,6 +158,74 @@ class SavedRowsTest {
     fixture.await(fixture.getStore().flush());
     try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
       return snapshot.getSavedRows().computeChecksum(RandomEvents.FIRST_TIME_MS, cutoffMs);
+    }
+  }
+
+  /** Repeats each request, so that the later rows of the divided segments get rollups. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void sharedRollupsOfLaterRowsEqualTheModel(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    RandomEvents generator = new RandomEvents(random);
+    StoreFixture fixture =
+        new StoreFixture(
+            seed,
+            Settings.DEFAULTS
+                .with("store_cutoff_period", "0s")
+                .with("store_rollup_min_rows", seed % 2 == 0 ? "1" : "1000000"));
+    List<Event> events =
+        (seed % 3 == 0 ? generator.declareFields() : generator)
+            .createEvents(16_000).stream()
+                .map(event -> event.withSavedAtMs(FIRST_SAVED_AT_MS + random.nextLong(STEP_MS)))
+                .toList();
+    fixture.foldEvents(0, events);
+    fixture.await(fixture.getStore().compact());
+    Collection<Event> winners = selectBest(events, Event::getIdentity);
+    List<ScanRequest> requests = Stream.generate(() -> createRequest(random)).limit(8).toList();
+    try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+      for (long offsetMs : List.of(20L, 60L, 20L)) {
+        long cutoffMs = FIRST_SAVED_AT_MS + offsetMs;
+        ScanSource rows = snapshot.getSavedRows().selectLaterWinners(_ -> cutoffMs);
+        for (ScanRequest request : requests) {
+          assertThat(Stream.generate(() -> StoreModel.aggregateScans(rows, request)).limit(4))
+              .as("cutoffMs=%d, %s", cutoffMs, request)
+              .containsOnly(
+                  sumBodies(winners.stream().filter(event -> event.savedAtMs() >= cutoffMs), request));
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,3", "4611686018427387904,1000"})
+  void theThirdRequestSumsTheLaterRowsUnlessTheyOverflow(long costMicros, int expectedRowCount) {
+    StoreFixture fixture = new StoreFixture(1, Settings.DEFAULTS.with("store_cutoff_period", "0s"));
+    long dayStartMs = RandomEvents.FIRST_TIME_MS;
+    fixture.foldEvents(
+        0,
+        IntStream.range(0, 3_000)
+            .mapToObj(
+                index ->
+                    Event.builder("event-" + index, dayStartMs + index, EventType.IMPRESSION, 7)
+                        .setCampaign(index / 3 % 3)
+                        .setCostMicros(costMicros)
+                        .build()
+                        .withSavedAtMs(FIRST_SAVED_AT_MS + index % 3))
+            .toList());
+    fixture.await(fixture.getStore().flush());
+    ScanRequest request =
+        new ScanRequest(
+            7L,
+            dayStartMs,
+            dayStartMs + DAY_MS,
+            Set.of(Dimension.CAMPAIGN),
+            ScanRequest.SINGLE_BUCKET,
+            /* rawOnly= */ false);
+
+    try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+      ScanSource rows = snapshot.getSavedRows().selectLaterWinners(_ -> FIRST_SAVED_AT_MS + 2);
+      assertThat(Stream.generate(() -> rows.planScans(request).getFirst().getRowCount()).limit(4))
+          .containsExactly(1_000, 1_000, expectedRowCount, expectedRowCount);
     }
   }
 

@@ -1,5 +1,9 @@
 package com.caravel.adrollup.store.memtable;
 
+import com.caravel.adrollup.store.ScanRequest;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Measure;
@@ -14,21 +18,23 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows [firstRow, endRow) of the sums of a memtable section's events, by quarter hour, type and
+ * The rows [firstRow, endRow) of the sums of a section's events, by quarter hour, type and
  * some axes. They ascend by time.
  */
-record SectionRollup(Columns columns, int firstRow, int endRow) implements Scan {
+public record SectionRollup(Columns columns, int firstRow, int endRow) implements Scan {
   static final long CELL_MS = Grain.QUARTER_HOUR.getWidthMs();
 
+  private static final int MAX_AXIS_COUNT = 3;
+
   /** Separates events by their values of {@code dimension}, or by their tuples if it is null. */
-  record Axis(DimensionGroup group, @Nullable Dimension dimension) {}
+  public record Axis(DimensionGroup group, @Nullable Dimension dimension) {}
 
   /** The index of a row's first sum, which is its number of events. Its amounts follow. */
   static final int COUNT_COLUMN = 0;
 
   /** What all slices of one rollup share. Its arrays are never modified. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Columns(
+  public record Columns(
       StoreDictionary dictionary,
       long advertiser,
       List<Axis> axes,
@@ -45,13 +51,43 @@ record SectionRollup(Columns columns, int firstRow, int endRow) implements Scan 
     }
   }
 
-  /** Returns the rows in [fromMs, toMs), which are multiples of {@link #CELL_MS}. */
-  SectionRollup selectRange(long fromMs, long toMs) {
-    return new SectionRollup(columns, findPosition(fromMs), findPosition(toMs));
+  /**
+   * Returns the coarsest axes of a rollup that has the dimensions of {@code request}, or null if it
+   * needs more than three, raw rows, or a part of a quarter hour.
+   */
+  public static @Nullable List<Axis> findAxes(ScanRequest request) {
+    if (request.detail() != ScanRequest.Detail.SUMS
+        || request.fromMs() % CELL_MS != 0
+        || request.toMs() % CELL_MS != 0) {
+      return null;
+    }
+    SortedMap<DimensionGroup, Axis> axesByGroup = new TreeMap<>();
+    Stream.concat(request.dimensions().stream(), request.condition().getDimensions().stream())
+        .forEach(
+            (Dimension dimension) ->
+                axesByGroup.merge(
+                    dimension.getGroup(),
+                    new Axis(dimension.getGroup(), dimension),
+                    (known, added) -> known.equals(added) ? known : new Axis(known.group(), null)));
+    return axesByGroup.size() > MAX_AXIS_COUNT ? null : List.copyOf(axesByGroup.values());
+  }
+
+  public long countBytes() {
+    return columns.countBytes();
+  }
+
+  /**
+   * Returns the rows in the range of a request that has {@linkplain #findAxes axes}, or null if one
+   * of its buckets ends inside their quarter hours.
+   */
+  public @Nullable SectionRollup selectRows(ScanRequest request) {
+    SectionRollup rows =
+        new SectionRollup(columns, findPosition(request.fromMs()), findPosition(request.toMs()));
+    return rows.fitsBuckets(request.bucketEnd()) ? rows : null;
   }
 
   /** Returns whether no row's quarter hour crosses a result of {@code bucketEnd}. */
-  boolean fitsBuckets(LongUnaryOperator bucketEnd) {
+  private boolean fitsBuckets(LongUnaryOperator bucketEnd) {
     for (int row = firstRow; row < endRow; ) {
       long endMs = bucketEnd.applyAsLong(columns.timesMs[row]);
       if (endMs != Long.MAX_VALUE && endMs % CELL_MS != 0) {

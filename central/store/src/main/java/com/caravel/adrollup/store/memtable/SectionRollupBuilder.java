@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Adds raw rows of one section to a {@link SectionRollup}. For one use on one thread. */
-final class SectionRollupBuilder {
+public final class SectionRollupBuilder {
   private static final int BATCH_SIZE = Scan.MAX_BATCH_ROW_COUNT;
 
   private final List<Axis> axes;
@@ -53,7 +53,7 @@ final class SectionRollupBuilder {
    *
    * @throws ArithmeticException if a sum exceeds 64 bits
    */
-  static SectionRollup buildRollup(
+  public static SectionRollup buildRollup(
       @Nullable SectionRollup previous, Scan rawRows, List<Axis> axes, int amountCount) {
     SectionRollupBuilder builder = new SectionRollupBuilder(axes, amountCount);
     if (previous != null) {
@@ -65,8 +65,8 @@ final class SectionRollupBuilder {
   }
 
   private void addScan(Scan scan) {
-    for (int start = 0; start < scan.getRowCount(); start += BATCH_SIZE) {
-      int count = Math.min(BATCH_SIZE, scan.getRowCount() - start);
+    for (int start = 0, count; start < scan.getRowCount(); start += count) {
+      count = Math.min(scan.countBatchRows(buffers, start), scan.getRowCount() - start);
       readKeys(scan, start, count);
       ensureCapacity(groupCount + count);
       for (int row = 0; row < count; row++) {

@@ -31,8 +31,6 @@ final class SectionRollupCache {
   /** Adding a row costs about three scans of it, so a rollup for fewer requests is a loss. */
   private static final int MIN_REQUEST_COUNT = 3;
 
-  private static final int MAX_AXIS_COUNT = 3;
-
   /** All rollups together take at most a quarter of the memory of the memtable's rows. */
   private static final int MAX_BYTES_PER_ROW = 22;
 
@@ -71,15 +69,13 @@ final class SectionRollupCache {
 
   /** Returns the rows in the range of {@code request} of a rollup that answers it, or null. */
   @Nullable Prefix findPrefix(Section section, ScanRequest request) {
-    if (section.rowCount < MIN_ADDED_ROW_COUNT
-        || request.detail() != ScanRequest.Detail.SUMS
-        || request.fromMs() % SectionRollup.CELL_MS != 0
-        || request.toMs() % SectionRollup.CELL_MS != 0) {
+    List<Axis> axes =
+        section.rowCount < MIN_ADDED_ROW_COUNT ? null : SectionRollup.findAxes(request);
+    if (axes == null) {
       return null;
-    }
-    List<Axis> axes = listAxes(request);
-    if (axes.size() > MAX_AXIS_COUNT) {
-      return null;
+    } else if (axes.size() == 1) {
+      // All requests that read only one group share a rollup by its tuples.
+      axes = List.of(new Axis(axes.getFirst().group(), null));
     }
     Entry entry = entriesByKey.computeIfAbsent(new Key(section.id, axes), _ -> new Entry());
     Prefix prefix =
@@ -89,8 +85,8 @@ final class SectionRollupCache {
     if (prefix == null || prefix.sourceRowCount > section.rowCount) {
       return null;
     }
-    SectionRollup rows = prefix.rollup.selectRange(request.fromMs(), request.toMs());
-    return rows.fitsBuckets(request.bucketEnd()) ? new Prefix(rows, prefix.sourceRowCount) : null;
+    SectionRollup rows = prefix.rollup.selectRows(request);
+    return rows == null ? null : new Prefix(rows, prefix.sourceRowCount);
   }
 
   /** Extending copies the rollup, so it waits for half as many new rows. No thread waits for it. */
@@ -143,20 +139,5 @@ final class SectionRollupCache {
 
   private static int countAddedRows(Section section, int startRow) {
     return Math.min(MAX_ADDED_ROW_COUNT, section.rowCount - startRow);
-  }
-
-  /** All requests that read only one group share a rollup by its tuples. */
-  private static List<Axis> listAxes(ScanRequest request) {
-    SortedMap<DimensionGroup, Axis> axesByGroup = new TreeMap<>();
-    Stream.concat(request.dimensions().stream(), request.condition().getDimensions().stream())
-        .forEach(
-            (Dimension dimension) ->
-                axesByGroup.merge(
-                    dimension.getGroup(),
-                    new Axis(dimension.getGroup(), dimension),
-                    (known, added) -> known.equals(added) ? known : new Axis(known.group(), null)));
-    return axesByGroup.size() == 1
-        ? List.of(new Axis(axesByGroup.firstKey(), null))
-        : new ArrayList<>(axesByGroup.values());
   }
 }

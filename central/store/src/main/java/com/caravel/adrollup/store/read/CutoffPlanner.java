@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.read;
 
+import org.jspecify.annotations.Nullable;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
@@ -41,7 +42,7 @@ final class CutoffPlanner {
   private final List<Scan> scans = new ArrayList<>();
 
   /** One section's rows in the request's range, and those of them saved from the cutoff on. */
-  private record DividedScan(TableScan scan, BitSet laterRows) {
+  private record DividedScan(Segment segment, int sectionId, TableScan scan, BitSet laterRows) {
     BitSet selectEarlierRows() {
       BitSet rows = laterRows.get(0, scan.getRowCount());
       rows.flip(0, scan.getRowCount());
@@ -130,33 +131,66 @@ final class CutoffPlanner {
             && request.detail() != ScanRequest.Detail.EVENTS
             && totalCount < 2 * laterCount;
     for (DividedScan part : parts) {
-      SelectedScan.addScan(
-          part.scan(),
-          subtracts ? part.selectEarlierRows() : part.laterRows(),
-          part.scan().isRetraction() != subtracts,
-          scans);
+      Scan rollup = subtracts ? null : findRollup(part);
+      if (rollup == null) {
+        SelectedScan.addScan(
+            part.scan(),
+            subtracts ? part.selectEarlierRows() : part.laterRows(),
+            part.scan().isRetraction() != subtracts,
+            scans);
+      } else if (rollup.getRowCount() > 0) {
+        scans.add(rollup);
+      }
     }
     return subtracts;
   }
 
+  /** Returns the sums of the later rows of {@code part}, if reports share them. */
+  private @Nullable Scan findRollup(DividedScan part) {
+    if (part.scan().isRetraction() || part.laterRows().cardinality() < LaterRollups.MIN_ROW_COUNT) {
+      return null;
+    }
+    return LaterRollups.INSTANCE.findRows(
+        part.segment(),
+        part.sectionId(),
+        getCutoffMs(part.segment()),
+        request,
+        () -> {
+          DividedScan whole =
+              divideSection(
+                      part.segment(),
+                      part.sectionId(),
+                      part.segment().getMetadata().minTimeMs(),
+                      part.segment().getMetadata().maxTimeMs() + 1)
+                  .orElseThrow();
+          List<Scan> selected = new ArrayList<>();
+          SelectedScan.addScan(whole.scan(), whole.laterRows(), /* isRetraction= */ false, selected);
+          return selected.getFirst();
+        });
+  }
+
   private List<DividedScan> divideSections(Segment segment, IntFunction<IntStream> sectionLister) {
-    List<TableScan> sections = new ArrayList<>();
+    List<DividedScan> parts = new ArrayList<>();
     listSections(segment.getDictionary(), sectionLister)
         .forEach(
-            id ->
-                segment.addScan(
-                    buffers, id, advertiser, request.fromMs(), request.toMs(), sections));
-    SavedTimeIndex index = segment.getSavedTimeIndex();
-    return sections.stream()
-        .map(
-            scan ->
-                new DividedScan(
-                    scan,
-                    index.selectLaterRows(
-                        getCutoffMs(segment),
-                        scan.getFirstRow(),
-                        scan.getFirstRow() + scan.getRowCount())))
-        .toList();
+            id -> divideSection(segment, id, request.fromMs(), request.toMs()).ifPresent(parts::add));
+    return parts;
+  }
+
+  private Optional<DividedScan> divideSection(
+      Segment segment, int sectionId, long fromMs, long toMs) {
+    List<TableScan> found = new ArrayList<>(1);
+    segment.addScan(buffers, sectionId, advertiser, fromMs, toMs, found);
+    if (found.isEmpty()) {
+      return Optional.empty();
+    }
+    TableScan scan = found.getFirst();
+    BitSet laterRows =
+        segment
+            .getSavedTimeIndex()
+            .selectLaterRows(
+                getCutoffMs(segment), scan.getFirstRow(), scan.getFirstRow() + scan.getRowCount());
+    return Optional.of(new DividedScan(segment, sectionId, scan, laterRows));
   }
 
   private void subtractUnflushedRows(IntFunction<IntStream> sectionLister) {
