@@ -3,10 +3,8 @@ package com.caravel.adrollup.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
-import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.ConflictOrder;
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
@@ -26,10 +24,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares the division at cutoffs of saving with a plain model, in any order of arrival. */
@@ -190,7 +190,8 @@ class SavedRowsTest {
           assertThat(Stream.generate(() -> StoreModel.aggregateScans(rows, request)).limit(4))
               .as("cutoffMs=%d, %s", cutoffMs, request)
               .containsOnly(
-                  sumBodies(winners.stream().filter(event -> event.savedAtMs() >= cutoffMs), request));
+                  sumBodies(
+                      winners.stream().filter(event -> event.savedAtMs() >= cutoffMs), request));
         }
       }
     }

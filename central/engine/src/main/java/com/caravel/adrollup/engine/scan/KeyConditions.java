@@ -9,11 +9,16 @@ import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.model.query.ReportField;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.SortKey;
+import com.caravel.adrollup.model.query.TimeBucket;
+import com.caravel.adrollup.model.query.TimeBuckets;
 import com.caravel.adrollup.model.query.TimeGrain;
 import com.caravel.adrollup.store.RowCondition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongPredicate;
@@ -106,12 +111,21 @@ public record KeyConditions(ConditionFactory factory, ReportQuery query) {
 
   /** Returns a thread-safe function from a row's time to its value of {@code grain}. */
   static LongUnaryOperator createKeyReader(ReportQuery query, TimeGrain grain) {
-    BucketCache buckets = new BucketCache(query);
-    return timeMs -> {
+    record Interval(long endMs, long value) {}
+    TimeBuckets buckets = TimeBuckets.of(query);
+    // All workers of a scan read it for nearly every row of a cube, so a hit takes no lock.
+    NavigableMap<Long, Interval> intervalsByStartMs = new ConcurrentSkipListMap<>();
+    return rowTimeMs -> {
+      long timeMs = Math.max(rowTimeMs, query.fromMs());
+      Map.Entry<Long, Interval> known = intervalsByStartMs.floorEntry(timeMs);
+      if (known != null && timeMs < known.getValue().endMs) {
+        return known.getValue().value;
+      }
       synchronized (buckets) {
-        return buckets
-            .getBuckets()
-            .getKeyValue(grain, buckets.findBucket(Math.max(timeMs, query.fromMs())).key());
+        TimeBucket bucket = buckets.findBucket(timeMs);
+        long value = buckets.getKeyValue(grain, bucket.key());
+        intervalsByStartMs.put(bucket.startMs(), new Interval(bucket.endMs(), value));
+        return value;
       }
     };
   }

@@ -1,25 +1,25 @@
 package com.caravel.adrollup.store.memtable;
 
-import com.caravel.adrollup.store.ScanRequest;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Measure;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.StoreDictionary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows [firstRow, endRow) of the sums of a section's events, by quarter hour, type and
- * some axes. They ascend by time.
+ * The rows [firstRow, endRow) of the sums of a section's events, by quarter hour, type and some
+ * axes. They ascend by time.
  */
 public record SectionRollup(Columns columns, int firstRow, int endRow) implements Scan {
   static final long CELL_MS = Grain.QUARTER_HOUR.getWidthMs();

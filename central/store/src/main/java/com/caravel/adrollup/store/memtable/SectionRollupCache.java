@@ -1,19 +1,13 @@
 package com.caravel.adrollup.store.memtable;
 
-import com.caravel.adrollup.model.event.Dimension;
-import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.memtable.SectionRollup.Axis;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.store.read;
 
-import org.jspecify.annotations.Nullable;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
@@ -28,6 +27,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Selects the scans of one request of one advertiser on either side of a cutoff of saving. */
 final class CutoffPlanner {
@@ -164,7 +164,8 @@ final class CutoffPlanner {
                       part.segment().getMetadata().maxTimeMs() + 1)
                   .orElseThrow();
           List<Scan> selected = new ArrayList<>();
-          SelectedScan.addScan(whole.scan(), whole.laterRows(), /* isRetraction= */ false, selected);
+          SelectedScan.addScan(
+              whole.scan(), whole.laterRows(), /* isRetraction= */ false, selected);
           return selected.getFirst();
         });
   }
@@ -173,7 +174,8 @@ final class CutoffPlanner {
     List<DividedScan> parts = new ArrayList<>();
     listSections(segment.getDictionary(), sectionLister)
         .forEach(
-            id -> divideSection(segment, id, request.fromMs(), request.toMs()).ifPresent(parts::add));
+            id ->
+                divideSection(segment, id, request.fromMs(), request.toMs()).ifPresent(parts::add));
     return parts;
   }
 
