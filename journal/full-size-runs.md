@@ -321,3 +321,7 @@ Machines' states are averages up to the 90% time. Sending is part of computing. 
 | many dashboards: 0 events/s, 1,500 reports/s | p50 / p99 92 / 544 ms; 0% missed |  | 92 / 220 / 3,072 ms | 58% computing, 35% idle, 0% disk wait, 7% stolen | 1% computing, 98% idle, 0% disk wait, 1% stolen | Of the slowest 30 at healthy nodes: large dashboard 30; coordinators central-23 3, central-16 3, central-19 2 |
 | full mix: 1,500,000 events/s, 500 reports/s | p50 / p99 72 / 704 ms; 0.00% missed |  | 72 / 180 / inf ms | 41% computing, 53% idle, 0% disk wait, 6% stolen | 20% computing, 70% idle, 2% disk wait, 7% stolen | Of the slowest 30 at healthy nodes: large ad hoc 23, ad hoc 3, billing 2; coordinators central-48 3, central-42 2, central-12 2 |
 | high ingest: 5,000,000 events/s, 500 reports/s | p50 / p99 86 / 688 ms; 0.02% missed |  | 86 / 232 / inf ms | 47% computing, 45% idle, 0% disk wait, 7% stolen | 47% computing, 42% idle, 3% disk wait, 8% stolen | Of the slowest 30 at healthy nodes: large ad hoc 17, billing 11, ad hoc 1; coordinators central-19 2, central-36 2, central-24 2 |
+
+## Seventh run
+
+The question: what do multi-day tables, the cheaper calls to the shards and the advertisers' time zones gain at 500 reports/s, and can the cluster answer 5,000 dashboards/s?
