@@ -63,8 +63,10 @@ class SnapshotMemoryTest {
     List<StoreSnapshot> snapshots = new ArrayList<>();
     List<Integer> revokedIndexes = new ArrayList<>();
     for (int index = 0; index < 30; index++) {
+      int closedCount = revokedIndexes.size();
       CompletableFuture<FoldResult> fold = startFold();
-      for (int closedCount = revokedIndexes.size(); !fold.isDone(); ) {
+      for (int step = 0; !fold.isDone(); step++) {
+        assertThat(step).isLessThan(100);
         simulation.runFor(100);
         for (; closedCount < revokedIndexes.size(); closedCount++) {
           assertThat(fold).isNotDone();

@@ -3,6 +3,7 @@ package com.caravel.adrollup.cli.admin;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.config.NodeConfig;
 import com.caravel.adrollup.server.logging.Logging;
+import com.caravel.adrollup.server.node.CarrierWatchdog;
 import com.caravel.adrollup.server.node.Node;
 import com.caravel.adrollup.server.node.NodeRemovedException;
 import java.io.IOException;
@@ -38,6 +39,7 @@ public final class NodeCommand implements Callable<Integer> {
     NodeConfig config = NodeConfig.read(configFile);
     Logging.configureNode(config.name(), logLevel);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+    var _ = new CarrierWatchdog();
     Node node = Node.start(config, Features.ALL, NodeCommand::haltProcess);
     node.enablePeerAddressReload(configFile);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
