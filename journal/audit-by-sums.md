@@ -20,4 +20,4 @@ Sums can only accept. Whatever they do not confirm is looked up as before, which
 **Tests.** `FoldSumTest` compares the sums over duplicates, corrections, conflicts, merges and restarts, and shows that a missing, repeated or changed row alters them. `SumAuditTest` makes one, two and three replicas skip a batch, and
 requires that the statement bills it. It also checks that a clean run sends under half of the batches' bytes.
 
-**Later changes.** Reading a sum erased it, and one replica's difference voided all. [Statements without a zone](statements-without-a-zone.md) describes what that cost, and what replaced it.
+**Later changes.** Reading a sum erased it, and one replica's difference voided all. [Statements without a zone](statements-without-a-zone.md) describes what that cost, and what replaced it. The audit is now [continuous](continuous-audit.md).

@@ -108,6 +108,9 @@ own record, enters the log in the background, and meanwhile travels with the cha
 A new log still needs all three voters, or `--skip-vote`. Letting two start it is unsafe: A and C start it without B; later C is down, A has a disk from before the upgrade, and B returns.
 A and B then cannot tell that from a first start, and begin a second log. All of those faults are tolerated. Other shards' nodes could serve as witnesses, but a cluster of one shard has none.
 
+With S shards, two sets of q witnesses share 2q - 3S nodes, of which S may have old disks. So q must be 2S + 1, which one dead node allows from two shards on. The witnesses would also have to agree on the first voters, since A and B
+can start while A and C do. That is a second consensus protocol, with all central nodes as its acceptors, for a case that happens once and that `topology replace --skip-vote` resolves. It was not built.
+
 ## Report definitions stay outside
 
 The plan was to move them too. They are immutable until cancelled, so they need no order, and their quorum is already two replicas of one shard, which are in two zones. Moving them would cost more than it deletes:

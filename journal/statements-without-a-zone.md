@@ -33,7 +33,9 @@ Reports paused for at most 0.4 s, of which 0.25 s is the client's interval.
 
 `SumAuditRunTest` requires an audit without any lookup after concurrent runs, a killed coordinator, an empty disk, and under continuous ingest. With sums that are erased when read, the first two fail.
 
-## Open
+## What remained
+
+[The continuous audit](continuous-audit.md) addresses these.
 
 - A sum covers all sites. While one is cut off, the others' batches since the last audit are looked up, which can be an hour's. So are those around a purge. Sums by site group would end the first case.
 - A statement of a new period waits for the sums of everything since the last run, although few batches have events of that period.

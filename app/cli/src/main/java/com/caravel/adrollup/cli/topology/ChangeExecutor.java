@@ -215,9 +215,25 @@ public final class ChangeExecutor {
         printProgress(description);
         Thread.sleep(POLL_INTERVAL);
       }
-      case Step.Done(String description) -> printProgress(description);
+      case Step.Done(String description) -> {
+        if (skipVote) {
+          renewLeaseAfterSkippedVote(observation.topology());
+        }
+        printProgress(description);
+      }
     }
     return step instanceof Step.Done;
+  }
+
+  /** The log had no quorum to store the release of a deletion's fence before the publication. */
+  private void renewLeaseAfterSkippedVote(Topology topology) throws InterruptedException {
+    try {
+      client.renewLease(topology);
+    } catch (IOException e) {
+      printProgress(
+          "A purge or expiry is unfinished, so sites reject its events until 'adrollup retention' runs again: "
+              + e.getMessage());
+    }
   }
 
   private void provisionNodes(ClusterObservation observation, List<NodeSpec> newNodes)

@@ -1,5 +1,9 @@
 package com.caravel.adrollup.cli.backup;
 
+import com.caravel.adrollup.metadata.DocumentId;
+import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.cli.topology.TopologyCommand;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.cli.Main;
@@ -128,8 +132,25 @@ class RetentionCommandTest {
     assertThat(sendEvent("retained", 1)).isEqualTo(200);
   }
 
+  /** The billing simulation checks that the central nodes then publish it. */
   @Test
-  void expiryOfOnlyRollupsHoldsBackStatementsUntilItEnds() throws Exception {
+  void changeWithoutAVoteStoresTheReleaseOfAnUnfinishedFence() throws Exception {
+    publishNextStep(new RaiseRetentionFloors("2026-02-01", null, true));
+    DocumentStore documents = cluster.getContext("central-1").getComponent(DocumentStore.class);
+    assertThat(documents.readSnapshot().listIds("successor")).isEmpty();
+
+    int exitCode =
+        Main.createCommandLine(new TopologyCommand())
+            .execute("set", "max_lag=20s", "--skip-vote", "--data-dir", directory.root().toString());
+
+    assertThat(exitCode).isZero();
+    assertThat(documents.readSnapshot().listIds("successor"))
+        .extracting(DocumentId::name)
+        .containsExactly(
+            DocumentId.computeDigest(Json.toBytes(directory.readTopology().withSignature(""))));
+  }
+
+  @Test void expiryOfOnlyRollupsHoldsBackStatementsUntilItEnds() throws Exception {
     String januaryId = createStatement("2026-01-01", "2026-02-01", null).get("id").asText();
     assertThat(runRetention("expire", "--raw-before", "2026-02-01")).isEmpty();
 
