@@ -107,12 +107,15 @@ public final class QueryService {
    * than {@code large_query_cost}.
    */
   public CompletableFuture<Report> execute(ReportQuery query, boolean smallOnly) {
-    return submitReport(query, smallOnly, createComposer(query));
+    return submitReport(query, QueryKind.REPORT, smallOnly, createComposer(query));
   }
 
-  /** Like {@link #execute(ReportQuery)}, but never reads a serving table. */
+  /**
+   * Like {@link #execute(ReportQuery)}, for billing: it never reads a serving table, and is not
+   * refused for load.
+   */
   public CompletableFuture<Report> executeOnShards(ReportQuery query) {
-    return submitReport(query, false, composer);
+    return submitReport(query, QueryKind.BILLING_REPORT, false, composer);
   }
 
   /** Returns the composer for all attempts of one report, which may read serving tables. */
@@ -128,14 +131,10 @@ public final class QueryService {
   }
 
   private CompletableFuture<Report> submitReport(
-      ReportQuery query, boolean smallOnly, ReportComposer reportComposer) {
+      ReportQuery query, QueryKind kind, boolean smallOnly, ReportComposer reportComposer) {
     CompletableFuture<Report> result = new CompletableFuture<>();
     coordinator.submitQuery(
-        query,
-        QueryKind.REPORT,
-        smallOnly,
-        attempt -> reportComposer.composeReport(query, attempt),
-        result);
+        query, kind, smallOnly, attempt -> reportComposer.composeReport(query, attempt), result);
     return result;
   }
 

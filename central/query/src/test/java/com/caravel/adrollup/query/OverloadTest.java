@@ -6,11 +6,13 @@ import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.query.coordinator.QueryKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -233,6 +235,26 @@ class OverloadTest {
 
     assertThat(cluster.simulation.await(service.fetchStatus()).runningQueryCount())
         .isEqualTo(runningCount);
+  }
+
+  @Test
+  void billingQueriesAreAnsweredWhileReportsAreRefused() {
+    TimedCluster cluster = new TimedCluster(2);
+    new Load(cluster, 5 * CAPACITY_PER_SECOND, QUERY_CPU_MS, 1, 1);
+    cluster.simulation.runFor(2_000);
+    List<CompletableFuture<TimedCluster.Answer>> reports = new ArrayList<>();
+    List<CompletableFuture<TimedCluster.Answer>> billingQueries = new ArrayList<>();
+
+    for (int index = 0; index < 20; index++) {
+      ReportQuery query = TimedCluster.createQuery(1);
+      reports.add(cluster.runQuery("central-1", query, 2, 3, QueryKind.MULTIPLE_CALLS));
+      billingQueries.add(cluster.runQuery("central-1", query, 2, 3, QueryKind.BILLING));
+      cluster.simulation.runFor(50);
+    }
+    cluster.simulation.runFor(5_000);
+
+    assertThat(reports).anyMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(billingQueries).allMatch(query -> query.state() == Future.State.SUCCESS);
   }
 
   @Test

@@ -93,7 +93,7 @@ final class RecountingReader implements ReconciledView.Reader {
       throws InterruptedException {
     if (!usesBackgroundQueries) {
       try {
-        return recountAndQuery(query, checks, QueryKind.MULTIPLE_CALLS);
+        return recountAndQuery(query, checks, QueryKind.BILLING);
       } catch (ServiceException e) {
         if (!e.getCode().equals(AdmissionErrors.QUERY_TIMEOUT)) {
           throw e;

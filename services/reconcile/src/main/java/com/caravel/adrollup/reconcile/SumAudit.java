@@ -129,12 +129,17 @@ final class SumAudit {
         if (!requested.contains(interval.batches()) || !summed.containsAll(interval.batches())) {
           continue;
         }
-        if (computeSiteSum(interval.batches(), shardIndex) == interval.sum()) {
+        long difference = interval.sum() - computeSiteSum(interval.batches(), shardIndex);
+        if (difference == 0) {
           matching.add(interval);
           confirmed = confirmed.union(interval.batches());
         } else if (!interval.repaired()) {
           LOGGER.info(
-              "The sites do not confirm a sum of replica={}, so events are looked up", replica);
+              "The sites do not confirm a sum of replica={}, so events are looked up: group={} batchCount={} difference={}",
+              replica,
+              interval.group(),
+              interval.batches().getBatchCount(),
+              Long.toHexString(difference));
           disputed = disputed.union(interval.batches());
         }
       }

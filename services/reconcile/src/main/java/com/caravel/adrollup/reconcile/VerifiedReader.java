@@ -32,7 +32,7 @@ record VerifiedReader(
     return StatementGate.awaitQuery(
         queries.runQuery(
             query,
-            QueryKind.MULTIPLE_CALLS,
+            QueryKind.BILLING,
             attempt ->
                 operation
                     .gatherResult(new ShardRequest<>(query, check), attempt.getSession())

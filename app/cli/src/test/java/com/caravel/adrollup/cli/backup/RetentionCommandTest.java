@@ -1,19 +1,18 @@
 package com.caravel.adrollup.cli.backup;
 
-import com.caravel.adrollup.metadata.DocumentId;
-import com.caravel.adrollup.metadata.DocumentStore;
-import com.caravel.adrollup.cli.topology.TopologyCommand;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.cli.Main;
 import com.caravel.adrollup.cli.topology.ControlClient;
+import com.caravel.adrollup.cli.topology.TopologyCommand;
 import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.TopologyService;
 import com.caravel.adrollup.control.change.RaiseRetentionFloors;
 import com.caravel.adrollup.control.change.Step;
+import com.caravel.adrollup.metadata.DocumentId;
+import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.RetentionState;
@@ -141,7 +140,8 @@ class RetentionCommandTest {
 
     int exitCode =
         Main.createCommandLine(new TopologyCommand())
-            .execute("set", "max_lag=20s", "--skip-vote", "--data-dir", directory.root().toString());
+            .execute(
+                "set", "max_lag=20s", "--skip-vote", "--data-dir", directory.root().toString());
 
     assertThat(exitCode).isZero();
     assertThat(documents.readSnapshot().listIds("successor"))
@@ -150,7 +150,8 @@ class RetentionCommandTest {
             DocumentId.computeDigest(Json.toBytes(directory.readTopology().withSignature(""))));
   }
 
-  @Test void expiryOfOnlyRollupsHoldsBackStatementsUntilItEnds() throws Exception {
+  @Test
+  void expiryOfOnlyRollupsHoldsBackStatementsUntilItEnds() throws Exception {
     String januaryId = createStatement("2026-01-01", "2026-02-01", null).get("id").asText();
     assertThat(runRetention("expire", "--raw-before", "2026-02-01")).isEmpty();
 

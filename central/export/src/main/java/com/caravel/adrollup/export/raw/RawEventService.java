@@ -235,7 +235,7 @@ public final class RawEventService {
         new ConflictCountScan(new EventSelector(null, null, null, null, null, true));
     return queries.runQuery(
         query,
-        QueryKind.SINGLE_CALL,
+        QueryKind.BILLING,
         attempt ->
             conflictCountOperation
                 .gatherResult(new ShardRequest<>(query, scan), attempt.getSession())

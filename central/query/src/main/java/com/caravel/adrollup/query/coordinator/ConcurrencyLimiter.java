@@ -63,14 +63,28 @@ final class ConcurrencyLimiter {
                 .skip(maxSlowCount - 1L)
                 .limit(1)
                 .anyMatch(startTimeMs -> nowMs - startTimeMs > SLOW_QUERY_MS);
-    if (runningCount >= MAX_QUERIES
-        || flow.runningCount >= MAX_QUERIES_PER_FLOW
+    if (isFull(flow)
         || (smallOnly && !FlowKeys.isSimpleFlow(flowKey))
         || loopBacklog.isStalled(nowMs)
         || (!mayIdle && loopBacklog.isCongested(nowMs) && exceedsCongestionLimit(flowKey, flow))) {
       flow.lastRefusalMs = nowMs;
       return null;
     }
+    return addPermit(flowKey, flow, smallOnly, mayIdle);
+  }
+
+  /** Works like {@link #tryAcquire}, with only the limits on the number of running queries. */
+  synchronized @Nullable Permit tryAcquireDespiteLoad(long flowKey) {
+    Flow flow = flowsByKey.getOrDefault(flowKey, new Flow());
+    return isFull(flow) ? null : addPermit(flowKey, flow, false, /* mayIdle= */ true);
+  }
+
+  private boolean isFull(Flow flow) {
+    return runningCount >= MAX_QUERIES || flow.runningCount >= MAX_QUERIES_PER_FLOW;
+  }
+
+  private Permit addPermit(long flowKey, Flow flow, boolean smallOnly, boolean mayIdle) {
+    long nowMs = clock.getMonotonicMs();
     Permit permit = new Permit(nextId++, flowKey, smallOnly);
     flowsByKey.put(flowKey, flow);
     if (!mayIdle) {

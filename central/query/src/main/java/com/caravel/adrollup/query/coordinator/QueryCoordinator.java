@@ -68,9 +68,11 @@ public final class QueryCoordinator {
       Function<QueryAttempt, CompletableFuture<T>> body,
       CompletableFuture<T> result) {
     ConcurrencyLimiter.Permit permit =
-        limiter.tryAcquire(
-            FlowKeys.getFlowKey(query),
-            kind.isBackground() || query.options().requirement().hasMinWatermark());
+        kind.isBilling()
+            ? limiter.tryAcquireDespiteLoad(FlowKeys.getFlowKey(query))
+            : limiter.tryAcquire(
+                FlowKeys.getFlowKey(query),
+                kind.isBackground() || query.options().requirement().hasMinWatermark());
     if (permit == null) {
       refuseQuery(result, "too many queries are running", 0);
       return;
@@ -91,7 +93,9 @@ public final class QueryCoordinator {
       CompletableFuture<T> result) {
     limiter.recordStart(permit);
     Headroom headroom =
-        kind.isBackground() ? Headroom.UNLIMITED : sessions.computeHeadroom(permit.flowKey());
+        kind.isBackground() || kind.isBilling()
+            ? Headroom.UNLIMITED
+            : sessions.computeHeadroom(permit.flowKey());
     if (headroom.anyMs() < 0) {
       refuseQuery(result, "every replica of a shard has a backlog", -headroom.anyMs());
       return;

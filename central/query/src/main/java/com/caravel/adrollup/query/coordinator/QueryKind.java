@@ -17,10 +17,27 @@ public enum QueryKind {
   REPORT,
 
   /** Like {@link #BACKGROUND}, and striped like {@link #REPORT}. */
-  BACKGROUND_REPORT;
+  BACKGROUND_REPORT,
+
+  /**
+   * Like {@link #MULTIPLE_CALLS}, but never refused for load. A statement needs all of its many
+   * queries, so it could not end while even a small share of the reports is refused.
+   */
+  BILLING,
+
+  /** Like {@link #REPORT}, and admitted like {@link #BILLING}. */
+  BILLING_REPORT;
+
+  boolean isBilling() {
+    return this == BILLING || this == BILLING_REPORT;
+  }
+
+  boolean isForegroundReport() {
+    return this == REPORT || this == BILLING_REPORT;
+  }
 
   boolean hasMultipleCalls(ReportQuery query) {
-    return this == REPORT
+    return isForegroundReport()
         ? (query.options().totals()
             || query.isComposite()
             || query.options().comparisonRange() != null
@@ -33,6 +50,6 @@ public enum QueryKind {
   }
 
   boolean allowsStriping() {
-    return this == REPORT || this == BACKGROUND_REPORT;
+    return isForegroundReport() || this == BACKGROUND_REPORT;
   }
 }

@@ -100,7 +100,7 @@ final class RunningQuery<T> {
             kind.allowsStriping() && query.toMs() - query.fromMs() >= MIN_STRIPED_RANGE_MS
                 ? Striping.ON_DEMAND
                 : Striping.DISABLED,
-            /* revocable= */ kind == QueryKind.REPORT);
+            /* revocable= */ kind.isForegroundReport());
     startTimeMs = environment.clock().getMonotonicMs();
   }
 
@@ -144,7 +144,8 @@ final class RunningQuery<T> {
                 () -> {
                   // A repeated attempt does not depend on the peers of this node.
                   session =
-                      sessions.openSession(options, kind == QueryKind.REPORT && attemptNumber == 1);
+                      sessions.openSession(
+                          options, kind.isForegroundReport() && attemptNumber == 1);
                   // Background work, such as a partly sent export, waits for a silent node.
                   if (attemptNumber <= MAX_HEDGED_ATTEMPTS && !options.background()) {
                     scheduleStallCheck(session, MIN_SILENCE_MS);
@@ -243,7 +244,7 @@ final class RunningQuery<T> {
 
   /** A waiting report holds no memory on any node, so reports cannot deadlock. */
   private boolean canWaitForMemory(Throwable cause) {
-    return kind == QueryKind.REPORT
+    return kind.isForegroundReport()
         && SessionErrors.hasCode(cause, MemoryQuota.EXHAUSTED)
         && memoryRetryCount < MAX_MEMORY_RETRY_COUNT
         && getElapsedMs() < options.timeoutMs() / 3

@@ -256,7 +256,7 @@ public final class RepeatFinder implements AutoCloseable {
   private List<SearchedHours.Hour> searchChangedHours(RepeatRequest request)
       throws IOException, InterruptedException {
     List<HourDigest> digests =
-        runSession(request, request.range(), QueryKind.SINGLE_CALL, (_, hours) -> hours);
+        runSession(request, request.range(), QueryKind.BILLING, (_, hours) -> hours);
     Map<YearMonth, SearchedHours> months = new HashMap<>();
     Map<Long, SearchedHours.Hour> results = new TreeMap<>();
     List<HourDigest> changedHours = new ArrayList<>();
