@@ -51,7 +51,8 @@ final class ShardPlanner {
     MemoryQuota.Account memory = resources.openAccount();
     RowPlanner planner =
         (part, condition, nonZeroSums, partJob, partMemory) ->
-            planRows(new Request(part, condition, nonZeroSums), snapshot, partJob, partMemory);
+            prepareAndPlan(
+                new Request(part, condition, nonZeroSums), snapshot, partJob, partMemory);
     ConditionFactory conditions = new ConditionFactory(resources.getDictionaries(), memory);
     return job.composeTask(
             () ->
@@ -92,6 +93,22 @@ final class ShardPlanner {
               ? Set.of()
               : nonZeroSums.stream().map(Metric::getMeasure).collect(Collectors.toSet()));
     }
+  }
+
+  /** Only a query of all advertisers has {@linkplain ScanSource#listPreparations preparations}. */
+  private CompletableFuture<ScanSet> prepareAndPlan(
+      Request request, ScanSource snapshot, Job job, MemoryQuota.Account memory) {
+    ReportQuery query = request.query();
+    List<Runnable> tasks =
+        query.advertiser() == null
+            ? snapshot.listPreparations(
+                request.toScanRequest(
+                    null, new TimeRange(query.fromMs(), query.toMs()), new BucketCache(query)))
+            : List.of();
+    return tasks.isEmpty()
+        ? planRows(request, snapshot, job, memory)
+        : job.runStage(tasks.size(), tasks.size(), (_, task) -> tasks.get(task).run())
+            .thenCompose(_ -> planRows(request, snapshot, job, memory));
   }
 
   /**

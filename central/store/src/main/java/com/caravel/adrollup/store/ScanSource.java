@@ -18,6 +18,14 @@ public interface ScanSource {
    */
   List<Scan> planScans(ScanRequest request);
 
+  /**
+   * Returns optional tasks after which {@link #planScans} of parts of request's range takes less
+   * time. They may run in parallel, while the source is valid. Call it on a worker.
+   */
+  default List<Runnable> listPreparations(ScanRequest request) {
+    return List.of();
+  }
+
   /** Returns a part of {@code range} outside of which the source has no row. It may be inverted. */
   default TimeRange narrowRange(TimeRange range) {
     return range;

@@ -6,7 +6,9 @@ import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -48,12 +50,62 @@ class AdvertiserTotalsTest {
         ScanRequest request =
             new ScanRequest(null, range.fromMs(), range.toMs(), Set.of(), range.bucketEnd(), false);
         try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+          if (random.nextBoolean()) {
+            snapshot.listPreparations(request).forEach(Runnable::run);
+          }
           assertThat(StoreModel.aggregateScans(snapshot, request))
               .as("%s", request)
               .isEqualTo(model.aggregateEvents(request));
         }
       }
     }
+  }
+
+  @Test
+  void snapshotsOfALargeMemtableShareTheSumsOfItsFirstRows() {
+    StoreFixture fixture =
+        new StoreFixture(1, Settings.DEFAULTS.with(StoreSettings.FLUSH_INTERVAL.key(), "1h"));
+    long dayMs = Grain.DAY.getWidthMs();
+    List<Event> events = new ArrayList<>();
+    Map<StoreSnapshot, StoreModel> modelsBySnapshot = new LinkedHashMap<>();
+    for (int batch = 0; batch < 36; batch++) {
+      // Each event of a batch has its own advertiser, and so is a run of the memtable.
+      List<Event> added =
+          IntStream.range(2_000 * batch, 2_000 * (batch + 1))
+              .mapToObj(
+                  index ->
+                      Event.builder(
+                              "id" + index,
+                              START_MS + index % 7 * dayMs / 3,
+                              EventType.IMPRESSION,
+                              index % 2_000)
+                          .setCostMicros(index)
+                          .build())
+              .toList();
+      fixture.foldEvents(batch, added);
+      events.addAll(added);
+      if (batch % 18 == 17) {
+        modelsBySnapshot.put(fixture.getStore().pinSnapshot(), new StoreModel(events));
+      }
+    }
+    ScanRequest days = ALL_DAYS.withRange(START_MS, START_MS + 2 * dayMs);
+
+    try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+      assertThat(snapshot.listPreparations(days)).hasSize(2).allSatisfy(Runnable::run);
+      assertThat(snapshot.listPreparations(days)).isEmpty();
+    }
+    modelsBySnapshot.forEach(
+        (snapshot, model) -> {
+          for (ScanRequest request :
+              List.of(
+                  days,
+                  days.withRange(START_MS + dayMs, START_MS + 3 * dayMs),
+                  days.withRange(START_MS + 1, days.toMs()))) {
+            assertThat(StoreModel.aggregateScans(snapshot, request))
+                .isEqualTo(model.aggregateEvents(request));
+          }
+          snapshot.close();
+        });
   }
 
   @Test

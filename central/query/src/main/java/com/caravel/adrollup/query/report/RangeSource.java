@@ -43,6 +43,18 @@ public record RangeSource(ScanSource source, List<TimeRange> ranges) implements 
   }
 
   @Override
+  public List<Runnable> listPreparations(ScanRequest request) {
+    return new TimeRange(request.fromMs(), request.toMs())
+        .intersectRanges(ranges).stream()
+            .flatMap(
+                range ->
+                    source
+                        .listPreparations(request.withRange(range.fromMs(), range.toMs()))
+                        .stream())
+            .toList();
+  }
+
+  @Override
   public TimeRange narrowRange(TimeRange range) {
     List<TimeRange> parts = range.intersectRanges(ranges);
     return parts.isEmpty()

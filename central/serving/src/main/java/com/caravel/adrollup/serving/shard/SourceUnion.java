@@ -22,6 +22,11 @@ public record SourceUnion(List<ScanSource> sources) implements ScanSource {
   }
 
   @Override
+  public List<Runnable> listPreparations(ScanRequest request) {
+    return sources.stream().flatMap(source -> source.listPreparations(request).stream()).toList();
+  }
+
+  @Override
   public TimeRange narrowRange(TimeRange range) {
     long fromMs = range.toMs();
     long toMs = range.fromMs();

@@ -49,6 +49,7 @@ public final class Memtable {
   private final SupersededIndex supersededIndex = new SupersededIndex();
   private final ChunkSavedTimes savedTimes = new ChunkSavedTimes();
   private final SectionRollupCache rollups = new SectionRollupCache();
+  private final RunSums runSums = new RunSums();
   private final SectionRowCache sectionRows = new SectionRowCache();
   private RowBuffer[] chunks = new RowBuffer[4];
   private LongBuffer[] chunkKeys = new LongBuffer[4];
@@ -85,6 +86,10 @@ public final class Memtable {
   /** Returns the position of the row with reference in its chunk. */
   public static int getChunkRow(int reference) {
     return reference & (MAX_CHUNK_ROWS - 1);
+  }
+
+  RunSums getRunSums() {
+    return runSums;
   }
 
   SectionRollupCache getRollups() {
@@ -124,6 +129,7 @@ public final class Memtable {
     return arena.getAllocatedBytes()
         + indexBytes
         + rollups.getByteCount()
+        + runSums.getByteCount()
         + sectionRows.getByteCount();
   }
 

@@ -111,10 +111,19 @@ public final class MemtableView {
     }
   }
 
-  /** Returns the sums of the rows in [fromMs, toMs), unless one of them exceeds 64 bits. */
-  public Optional<SectionSums> sumSections(long fromMs, long toMs) {
+  /** Returns sums that add up to the rows in [fromMs, toMs), unless one exceeds 64 bits. */
+  public Optional<List<SectionSums>> sumSections(long fromMs, long toMs) {
+    return memtable.getRunSums().listSums(describeRuns(), fromMs, toMs);
+  }
+
+  /** Returns tasks after which {@link #sumSections} of whole UTC days reads few rows. */
+  public List<Runnable> listSumPreparations() {
+    return memtable.getRunSums().listPreparations(describeRuns());
+  }
+
+  private RunSums.Rows describeRuns() {
     int amountCount = Measure.BUILT_IN_AMOUNT_COUNT + layout.declaredColumns().amountCount();
-    return new SectionSummer(chunks, amountCount, fromMs, toMs).sumRuns(sections);
+    return new RunSums.Rows(chunks, sections, amountCount);
   }
 
   private SectionRollupCache.Section describeSection(int sectionId) {

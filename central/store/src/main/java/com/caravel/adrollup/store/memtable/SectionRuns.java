@@ -65,7 +65,16 @@ final class SectionRuns {
 
     /** Passes the runs of all sections to consumer, in the order of their memory. */
     void forEachRun(RunConsumer consumer) {
-      for (int run = 0; run < visibleRunsEnd; run += RUN_INTS) {
+      forEachRunBetween(0, countRuns(), consumer);
+    }
+
+    int countRuns() {
+      return visibleRunsEnd / RUN_INTS;
+    }
+
+    /** Passes only the runs [startRun, endRun) in that order, which later views share. */
+    void forEachRunBetween(int startRun, int endRun, RunConsumer consumer) {
+      for (int run = startRun * RUN_INTS; run < endRun * RUN_INTS; run += RUN_INTS) {
         consumer.acceptRun(visibleRuns[run + 3], visibleRuns[run], visibleRuns[run + 1]);
       }
     }

@@ -5,6 +5,7 @@ import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
+import com.caravel.adrollup.store.ScanSource;
 import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.cube.CubePlanner;
 import com.caravel.adrollup.store.dictionary.Dictionary;
@@ -13,12 +14,14 @@ import com.caravel.adrollup.store.row.SectionSums;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Partition;
+import com.caravel.adrollup.store.version.StoreView;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -27,8 +30,11 @@ import java.util.stream.IntStream;
  * FileSums} of the files that lie within one time bucket. Not thread-safe.
  */
 final class AdvertiserTotals {
-  /** One plan sums at most this many raw rows, since it runs on one thread and before admission. */
-  private static final long MAX_NEW_ROW_COUNT = 1 << 23;
+  /** One task sums at most this many raw rows, since it runs before admission. */
+  private static final long MAX_TASK_ROW_COUNT = 1 << 23;
+
+  /** The preparations of one plan sum at most this many. */
+  private static final long MAX_PREPARED_ROW_COUNT = 1 << 26;
 
   private record Key(Dictionary dictionary, long bucketEndMs) {}
 
@@ -49,6 +55,51 @@ final class AdvertiserTotals {
             && request.detail() == ScanRequest.Detail.SUMS
             && Set.of(Dimension.ADVERTISER).containsAll(request.dimensions())
             && request.condition().getConjuncts().isEmpty();
+  }
+
+  /** See {@link ScanSource#listPreparations}. */
+  List<Runnable> listPreparations(StoreView view) {
+    List<Runnable> tasks = new ArrayList<>();
+    if (!isApplicable) {
+      return tasks;
+    }
+    for (List<Partition> partitions :
+        view.version().getDays(request.fromMs(), request.toMs()).values()) {
+      partitions.stream()
+          .filter(partition -> !partition.hasExpired() && !partition.hasArchivedRows())
+          .forEach(partition -> addPreparations(partition, tasks));
+    }
+    for (MemtableView memtable : view.listMemtables()) {
+      if (memtable.overlapsRange(request.fromMs(), request.toMs())) {
+        tasks.addAll(memtable.listSumPreparations());
+      }
+    }
+    return tasks;
+  }
+
+  private void addPreparations(Partition partition, List<Runnable> tasks) {
+    if (partition.rollups() instanceof CubeFile cube
+        && !FileSums.INSTANCE.containsFile(cube.getFile())
+        && isInOneBucket(partition.getMinTimeMs(), partition.getMaxTimeMs())) {
+      tasks.add(createTask(worker -> worker.sumCube(partition, cube)));
+    }
+    for (Segment segment :
+        partition.rollups() == null ? partition.segments() : List.<Segment>of()) {
+      long rowCount = segment.getMetadata().rows().rowCount();
+      if (rowCount <= Math.min(MAX_TASK_ROW_COUNT, MAX_PREPARED_ROW_COUNT - newRowCount)
+          && !FileSums.INSTANCE.containsFile(segment.getFile())
+          && isInOneBucket(segment.getMetadata().minTimeMs(), segment.getMetadata().maxTimeMs())) {
+        newRowCount += rowCount;
+        tasks.add(createTask(worker -> worker.sumSegment(segment)));
+      }
+    }
+  }
+
+  /** Each task needs its own buffers. */
+  private Runnable createTask(Function<AdvertiserTotals, Optional<SectionSums>> action) {
+    return () -> {
+      var _ = action.apply(new AdvertiserTotals(request, new ReadBuffers()));
+    };
   }
 
   /** Adds what it can of {@code partition}, and returns the rest. */
@@ -73,11 +124,12 @@ final class AdvertiserTotals {
       return false;
     }
     long minTimeMs = Math.max(request.fromMs(), memtable.getMinTimeMs());
-    return isInOneBucket(minTimeMs, Math.min(request.toMs() - 1, memtable.getMaxTimeMs()))
-        && tryAddSums(
-            memtable.getDictionary(),
-            minTimeMs,
-            memtable.sumSections(request.fromMs(), request.toMs()));
+    Optional<List<SectionSums>> parts =
+        isInOneBucket(minTimeMs, Math.min(request.toMs() - 1, memtable.getMaxTimeMs()))
+            ? memtable.sumSections(request.fromMs(), request.toMs())
+            : Optional.empty();
+    parts.orElse(List.of()).forEach(part -> addSums(memtable.getDictionary(), minTimeMs, part));
+    return parts.isPresent();
   }
 
   /** Adds the scans of everything that has been added to {@code target}. */
@@ -101,31 +153,33 @@ final class AdvertiserTotals {
             ? 0
             : segment.getMetadata().rows().rowCount();
     if (!isInOneBucket(minTimeMs, segment.getMetadata().maxTimeMs())
-        || newRowCount + rowCount > MAX_NEW_ROW_COUNT) {
+        || newRowCount + rowCount > MAX_TASK_ROW_COUNT) {
       return false;
     }
     newRowCount += rowCount;
-    return tryAddSums(
-        segment.getDictionary(),
-        minTimeMs,
-        FileSums.INSTANCE.getSums(
-            segment.getFile(),
-            buffers,
-            () ->
-                new FileSums.Contents(
-                    segment.listSections(buffers),
-                    sectionId ->
-                        planSegments(List.of(segment), sectionId, Long.MIN_VALUE, Long.MAX_VALUE),
-                    segment.getMeasures())));
+    return tryAddSums(segment.getDictionary(), minTimeMs, sumSegment(segment));
+  }
+
+  private Optional<SectionSums> sumSegment(Segment segment) {
+    return FileSums.INSTANCE.getSums(
+        segment.getFile(),
+        buffers,
+        () ->
+            new FileSums.Contents(
+                segment.listSections(buffers),
+                sectionId ->
+                    planSegments(List.of(segment), sectionId, Long.MIN_VALUE, Long.MAX_VALUE),
+                segment.getMeasures()));
+  }
+
+  private Optional<SectionSums> sumCube(Partition partition, CubeFile cube) {
+    return FileSums.INSTANCE.getSums(cube.getFile(), buffers, () -> describeCube(partition, cube));
   }
 
   private boolean tryAddCube(Partition partition, CubeFile cube) {
     return isInOneBucket(partition.getMinTimeMs(), partition.getMaxTimeMs())
         && tryAddSums(
-            partition.getDictionary(),
-            partition.getMinTimeMs(),
-            FileSums.INSTANCE.getSums(
-                cube.getFile(), buffers, () -> describeCube(partition, cube)));
+            partition.getDictionary(), partition.getMinTimeMs(), sumCube(partition, cube));
   }
 
   private FileSums.Contents describeCube(Partition partition, CubeFile cube) {
@@ -177,15 +231,17 @@ final class AdvertiserTotals {
   }
 
   private boolean tryAddSums(Dictionary dictionary, long timeMs, Optional<SectionSums> sums) {
-    sums.ifPresent(
-        part ->
-            bucketsByKey
-                .computeIfAbsent(
-                    new Key(dictionary, request.bucketEnd().applyAsLong(timeMs)),
-                    _ -> new Bucket(timeMs, new ArrayList<>()))
-                .parts
-                .add(part));
+    sums.ifPresent(part -> addSums(dictionary, timeMs, part));
     return sums.isPresent();
+  }
+
+  private void addSums(Dictionary dictionary, long timeMs, SectionSums part) {
+    bucketsByKey
+        .computeIfAbsent(
+            new Key(dictionary, request.bucketEnd().applyAsLong(timeMs)),
+            _ -> new Bucket(timeMs, new ArrayList<>()))
+        .parts
+        .add(part);
   }
 
   /** Returns the sum of {@code parts}, or those themselves if it exceeds 64 bits. */

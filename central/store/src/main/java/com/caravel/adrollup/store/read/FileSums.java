@@ -108,6 +108,7 @@ final class FileSums {
     } finally {
       buffers.clearAnnouncedReads();
     }
+    sums.dropIndex();
     return Optional.of(sums);
   }
 

@@ -171,6 +171,11 @@ public final class PinnedSnapshot implements StoreSnapshot {
   }
 
   @Override
+  public List<Runnable> listPreparations(ScanRequest request) {
+    return new AdvertiserTotals(request, new ReadBuffers()).listPreparations(view);
+  }
+
+  @Override
   public SealedRows getSealedRows() {
     return new ViewSealedRows(view, translator, knownDigests);
   }

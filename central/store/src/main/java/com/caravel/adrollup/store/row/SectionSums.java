@@ -72,6 +72,11 @@ public final class SectionSums {
     }
   }
 
+  /** Frees the memory of {@link #findOrAddEntry}, which must not be called again. */
+  public void dropIndex() {
+    entriesBySection = new int[0];
+  }
+
   public int getEntryCount() {
     return entryCount;
   }
