@@ -1,5 +1,7 @@
 package com.caravel.adrollup.testing.history.record;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.caravel.adrollup.model.Json;
 import java.io.BufferedReader;
 import java.io.Closeable;
@@ -17,6 +19,8 @@ import java.util.function.Predicate;
 public final class HistoryFile implements Closeable {
   private static final String WRITE_PREFIX = "{\"entry\":\"write";
   private static final String HEADER_PREFIX = "{\"entry\":\"history_";
+
+  private static final ObjectMapper MAPPER = createMapper();
 
   private final RandomAccessFile file;
 
@@ -50,7 +54,7 @@ public final class HistoryFile implements Closeable {
     try (BufferedReader reader = Files.newBufferedReader(path)) {
       for (String line = reader.readLine(); line != null; line = reader.readLine()) {
         if (lineFilter.test(line)) {
-          consumer.accept(Json.MAPPER.readValue(line, HistoryEntry.class));
+          consumer.accept(MAPPER.readValue(line, HistoryEntry.class));
         }
       }
     }
@@ -100,5 +104,12 @@ public final class HistoryFile implements Closeable {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  /** A response is one string, which at the peak rate exceeds Jackson's limit of 20 MB. */
+  private static ObjectMapper createMapper() {
+    ObjectMapper mapper = Json.MAPPER.copy();
+    mapper.getFactory().setStreamReadConstraints(StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build());
+    return mapper;
   }
 }
