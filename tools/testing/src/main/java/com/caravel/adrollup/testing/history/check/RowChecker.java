@@ -101,7 +101,7 @@ final class RowChecker {
     private List<CachedBounds> selectBlocks(Query query) {
       return query.campaigns().isEmpty() && query.advertiser() == null
           ? allBlocks
-          : writes.selectBlocks(query).stream()
+          : writes.selectBlocks(query).parallelStream()
               .map(slices -> Objects.requireNonNull(byBlockId.get(slices.getFirst().block.id())))
               .toList();
     }

@@ -17,7 +17,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The writes of a history, by block and slice. */
@@ -98,19 +97,16 @@ public final class WriteIndex {
 
   /** Returns the slices of each block that query selects. */
   List<List<SliceHistory>> selectBlocks(Query query) {
-    Stream<List<SliceHistory>> candidates;
-    if (!query.campaigns().isEmpty()) {
-      candidates =
-          query.campaigns().stream()
-              .map(campaign -> campaign * Block.BLOCKS_PER_CAMPAIGN)
-              .flatMap(
-                  id -> slicesByBlock.subMap(id, id + Block.BLOCKS_PER_CAMPAIGN).values().stream());
-    } else if (query.advertiser() != null) {
-      candidates = blocksByAdvertiser.getOrDefault(query.advertiser(), List.of()).stream();
-    } else {
-      return List.copyOf(getBlocks());
+    if (query.campaigns().isEmpty()) {
+      return query.advertiser() == null
+          ? List.copyOf(getBlocks())
+          : blocksByAdvertiser.getOrDefault(query.advertiser(), List.of());
     }
-    return candidates.filter(slices -> query.selectsBlock(slices.getFirst().block)).toList();
+    return query.campaigns().stream()
+        .map(campaign -> campaign * Block.BLOCKS_PER_CAMPAIGN)
+        .flatMap(id -> slicesByBlock.subMap(id, id + Block.BLOCKS_PER_CAMPAIGN).values().stream())
+        .filter(slices -> query.selectsBlock(slices.getFirst().block))
+        .toList();
   }
 
   /** Returns the slices that query selects. Reports of constant days repeat their selections. */

@@ -1,8 +1,8 @@
 package com.caravel.adrollup.testing.history.record;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.caravel.adrollup.model.Json;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
@@ -109,7 +109,10 @@ public final class HistoryFile implements Closeable {
   /** A response is one string, which at the peak rate exceeds Jackson's limit of 20 MB. */
   private static ObjectMapper createMapper() {
     ObjectMapper mapper = Json.MAPPER.copy();
-    mapper.getFactory().setStreamReadConstraints(StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build());
+    mapper
+        .getFactory()
+        .setStreamReadConstraints(
+            StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build());
     return mapper;
   }
 }

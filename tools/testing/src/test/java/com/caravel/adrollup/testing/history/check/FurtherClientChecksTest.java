@@ -55,11 +55,13 @@ class FurtherClientChecksTest extends HistoryTestBase {
 
   @Test
   void readsAnAnswerOfOver20Megabytes() throws IOException {
-    addRead(13, formatAnswer(Grouping.CREATIVE, 12, parseEvents(ORIGINAL)) + " ".repeat(21_000_000));
+    addRead(
+        13, formatAnswer(Grouping.CREATIVE, 12, parseEvents(ORIGINAL)) + " ".repeat(21_000_000));
     assertThat(findViolations()).isEmpty();
   }
 
-  @Test void rejectsWireResultThatLacksEvents() throws IOException {
+  @Test
+  void rejectsWireResultThatLacksEvents() throws IOException {
     String body = formatAnswer(Grouping.CREATIVE, 12, parseEvents(UNCHANGED));
     long timeMs = START_MS + 13_000;
     Query query = Query.selectAll(Grouping.CREATIVE, false, START_MS);
