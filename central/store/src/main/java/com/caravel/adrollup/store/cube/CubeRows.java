@@ -15,6 +15,9 @@ final class CubeRows {
   /** Up to this many slots stay in a core's cache, with their rows. */
   private static final int MAX_CACHED_SLOT_COUNT = 1 << 14;
 
+  /** Up to this many rows, the capacity doubles. Larger tables must fit their task's memory. */
+  private static final int MAX_DOUBLED_ROW_COUNT = 1 << 13;
+
   /** Half of the range of a sum, which leaves room for the rounding of {@link #magnitudeBound}. */
   private static final double MAX_UNCHECKED_MAGNITUDE = 0x1p62;
 
@@ -368,7 +371,8 @@ final class CubeRows {
 
   private void ensureCapacity(int rowCount) {
     if (rowCount > words.length / stride) {
-      words = Arrays.copyOf(words, Math.multiplyExact(stride, rowCount + rowCount / 4));
+      int spareCount = Math.max(rowCount / 4, Math.min(rowCount, MAX_DOUBLED_ROW_COUNT));
+      words = Arrays.copyOf(words, Math.multiplyExact(stride, rowCount + spareCount));
     }
   }
 

@@ -55,8 +55,11 @@ final class DeclaredTableBuilder {
   List<TreeNode> writeTables(DataFileWriter file) throws IOException {
     List<TreeNode> roots = new ArrayList<>();
     CubeRows hours = sumSection(BY_HOUR);
+    // The rows of one quarter hour are no fewer by day.
     CubeRows days =
-        hours != null ? sumDays(hours) : spansSeveralHours() ? sumSection(BY_DAY) : null;
+        hours != null
+            ? (spansSeveralQuarters() ? sumDays(hours) : null)
+            : (spansSeveralHours() ? sumSection(BY_DAY) : null);
     if (hours != null) {
       writeTypes(hours, BY_HOUR, file, roots);
     }
@@ -67,9 +70,19 @@ final class DeclaredTableBuilder {
   }
 
   private boolean spansSeveralHours() {
-    return section.scans.stream().mapToLong(Scan::getMaxTimeMs).max().orElseThrow()
-            - section.scans.stream().mapToLong(Scan::getMinTimeMs).min().orElseThrow()
-        > Grain.HOUR.getWidthMs();
+    return getMaxTimeMs() - getMinTimeMs() > Grain.HOUR.getWidthMs();
+  }
+
+  private boolean spansSeveralQuarters() {
+    return getMaxTimeMs() >= Grain.QUARTER_HOUR.getCellEnd(getMinTimeMs());
+  }
+
+  private long getMinTimeMs() {
+    return section.scans.stream().mapToLong(Scan::getMinTimeMs).min().orElseThrow();
+  }
+
+  private long getMaxTimeMs() {
+    return section.scans.stream().mapToLong(Scan::getMaxTimeMs).max().orElseThrow();
   }
 
   /** Returns the rows of all types, or null if they are too many. */
