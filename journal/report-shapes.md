@@ -44,6 +44,6 @@ The pairs cost three times one list. The request has 4,500 filters, which the co
 
 ## Open
 
-- Distinct counts, and `limit_per` with many partitions, fetch one range at a time, through the coordinator. The largest advertiser's placements would take minutes (estimated).
+- `limit_per` with many partitions fetches one range at a time, through the coordinator. So do the distinct counts that the holders of tables [cannot count in place](slowest-scans.md).
 - Minutes read raw rows, so the largest advertiser's day is 12 billion rows in production. It needs a small rollup by minute.
 - A request's formulas were first interned for ever, like the schema's. They are now held weakly. Comparing metrics by value instead made every `==` on a metric a warning.

@@ -92,6 +92,8 @@ That gives 32 s for the whole advertiser, and 600 cores at 18.75 queries/s. With
 
 ## What stands in the way
 
+[The slowest scans](slowest-scans.md) has later changes and measurements.
+
 | Target | Obstacle |
 |---|---|
 | A seventh of the CPU time | A small slice is dominated by messages. In scans, a key or entry takes 10 ns, against 1.8 to 4.5 for a bare loop on decoded arrays. The profile is flat: decoding and checking blocks take about a quarter, and no method over 11%. Millions of groups take up to 40 ns, since a unit is at least one tile of every day, and exceeds the core's cache. |
