@@ -4,7 +4,7 @@
 
 ## Problem
 
-In the [eighth full-size run](full-size-runs.md), a dashboard took 106 CPU ms of query threads and 16 of event loops and network threads. An answer read 3.5 million raw rows on average, although 97% read tables and
+In a [full-size run](full-size-runs.md) with seed 291310953, a dashboard took 106 CPU ms of query threads and 16 of event loops and network threads. An answer read 3.5 million raw rows on average, although 97% read tables and
 no events arrived. The shares below come from that run's profiles of four nodes, and from its slowest reports.
 
 | Cause | Evidence | Share of query threads |
@@ -39,7 +39,7 @@ The machine's speed varied twofold between runs. So two builds ran at the same t
 | One request for all open days follows a memtable once | Within the noise at 1,200 rows per batch. The full-size batches are a quarter of that. |
 | Large memtable sections keep their references and times in arrays | 3% of the mean call, 5% of the largest advertiser's |
 | Reports share rollups of a divided segment's later rows | 16% of the largest advertiser's call during ingest, and 23% without; 6 to 11% for the next four |
-| Compact codes come from the advertiser's own tuples | From 4.5% of the profile to about 3%; within the noise |
+| Compact codes come from the advertiser's own tuples | 2 to 7% of the largest advertiser's call, and none of the others' |
 | A composed task's next stage stays on its thread | In the cluster, 6% of the query threads' time, or 2% of all |
 | A task's progress and a filter's time keys take no lock | Not measured. With 32 query threads, a profile showed waits of over 2 s on each. |
 
