@@ -55,6 +55,21 @@ These are the ranges of three pairs of runs, in CPU ms of one shard's first call
 | | Yes | 2.6 to 2.7 | 2.3 to 2.4 | 1.5 to 1.9 | 1.4 to 1.7 |
 | Mean | | 3.4 | 2.2 to 2.3 | 1.9 to 2.4 | 1.3 to 1.6 |
 
+## At full size
+
+These are single runs of 1,500 dashboards a second without ingest. The later one lacks the rollups of later rows. It also has another seed, a shorter schedule, the advertisers' time zones, multi-day tables and faster scans of tables, so
+the gain is not that of this entry alone.
+
+| | Before | After |
+|---|---|---|
+| p50 / p99, ms | 92 / 544 | 23 / 136 |
+| The largest advertiser's p99, ms | 1,184 | 172 |
+| Answers that read tables | 96.8% | 100.0% |
+| Raw rows per answer | 3.5M | 0.64M |
+| CPU ms per dashboard: query threads; event loops and network threads; all threads | 106; 16; 131 | 40; 11; 62 |
+
+By multiplication, 5,000 a second would take about 280 of the 384 cores, without the compilers and compaction. That rate was not run. On two nodes, the shards' scans and plans were then 28 and 42% of the query threads, and no method had over 4%.
+
 ## Not kept
 
 | Option | Outcome |
