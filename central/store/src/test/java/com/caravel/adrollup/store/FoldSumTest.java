@@ -30,12 +30,16 @@ class FoldSumTest {
       List<Event> first = createEvents(generator);
       List<Event> second = createEvents(generator);
       fixture.foldEvents(offset, first);
-      switch (random.nextInt(4)) {
+      switch (random.nextInt(5)) {
         case 0 -> fixture.await(fixture.getStore().flush());
         case 1 -> fixture.await(fixture.getStore().compact());
         case 2 ->
             fixture.await(
                 fixture.getStore().fold(List.of(EventBatch.of(first)), Coverage.EMPTY, Map.of()));
+        // A slow archive makes the store fold a batch's recent rows ahead of its coverage.
+        case 3 ->
+            fixture.await(
+                fixture.getStore().fold(List.of(EventBatch.of(second)), Coverage.EMPTY, Map.of()));
         default -> {}
       }
       fixture.foldEvents(offset + 1, second);
@@ -135,10 +139,12 @@ class FoldSumTest {
         assertThat(fixture.await(fixture.getStore().takeFoldSums()))
             .containsExactlyInAnyOrder(expected);
       } else {
-        EventBatch unlogged = EventBatch.of(createEvents(generator));
-        fixture.await(fixture.getStore().fold(List.of(unlogged), Coverage.EMPTY, Map.of()));
+        // Neither group has passed these rows to a fold.
+        StreamId thirdStream = new StreamId("third", "third-1", 1);
+        Coverage mixed = Coverage.of(thirdStream, 0, 1).with(new StreamId("third", "third-2", 1), 0, 1);
+        fixture.await(fixture.getStore().fold(List.of(EventBatch.of(createEvents(generator))), mixed, Map.of()));
         assertThat(fixture.await(fixture.getStore().takeFoldSums()))
-            .hasSize(2)
+            .hasSize(3)
             .doesNotContain(expected);
       }
     }

@@ -74,7 +74,7 @@ final class FoldExecutor {
     return totals;
   }
 
-  /** Returns the sum of {@link ChunkInserter#takeCopySum} over all folds of log batches. */
+  /** Returns the sum of {@link ChunkInserter#takeCopySum}, less the terms of the rows that were folded without coverage. */
   long getCopySum() {
     return copySum;
   }
@@ -198,8 +198,11 @@ final class FoldExecutor {
       } catch (CorruptStoreException e) {
         throw new IllegalStateException("A fold found corruption after it changed the memtable", e);
       }
-      long requestCopySum = inserter.takeCopySum();
-      copySum += request.progress().coverage().isEmpty() ? 0 : requestCopySum;
+      copySum += inserter.takeCopySum();
+      if (streams.isEmpty()) {
+        // These rows count once their batch is folded, which finds them as copies.
+        copySum -= chunks.stream().mapToLong(PreparedChunk::getTermSum).sum();
+      }
       start = end;
     }
     return new Outcome(
