@@ -10,8 +10,8 @@ import com.caravel.adrollup.model.coverage.Coverage;
  * <p>The sum is the growth of the recorded digests, which a recount compares with the rows on disk,
  * plus a term for each copy whose body was already stored, computed from that stored body, less the
  * terms of the rows that the other groups passed to folds. So a row that a fold loses changes the
- * sums of all groups. A fold without coverage changes no sum. An import or a purge also changes the digests, so a difference need
- * not be a fault.
+ * sums of all groups. A fold without coverage changes no sum. An import or a purge also changes the
+ * digests, so a difference need not be a fault.
  *
  * @param batches the growth of the coverage
  */

@@ -141,8 +141,12 @@ class FoldSumTest {
       } else {
         // Neither group has passed these rows to a fold.
         StreamId thirdStream = new StreamId("third", "third-1", 1);
-        Coverage mixed = Coverage.of(thirdStream, 0, 1).with(new StreamId("third", "third-2", 1), 0, 1);
-        fixture.await(fixture.getStore().fold(List.of(EventBatch.of(createEvents(generator))), mixed, Map.of()));
+        Coverage mixed =
+            Coverage.of(thirdStream, 0, 1).with(new StreamId("third", "third-2", 1), 0, 1);
+        fixture.await(
+            fixture
+                .getStore()
+                .fold(List.of(EventBatch.of(createEvents(generator))), mixed, Map.of()));
         assertThat(fixture.await(fixture.getStore().takeFoldSums()))
             .hasSize(3)
             .doesNotContain(expected);

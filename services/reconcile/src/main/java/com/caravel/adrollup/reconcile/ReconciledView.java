@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reconciled data that one statement reads, and the exceptions that it must list. Methods
@@ -47,16 +49,15 @@ public final class ReconciledView {
   private final CompletenessRequirement requirement;
   private final Map<String, Long> watermarkMsByGroup;
   private final List<QueryCheck> queryChecks = new ArrayList<>();
-  private Sources sources;
+  private @Nullable Sources sources;
 
   ReconciledView(
       Reader reader,
-      Sources sources,
       List<String> cutOffSites,
       CompletenessRequirement requirement,
       Map<String, Long> watermarkMsByGroup) {
     this.reader = reader;
-    this.sources = sources;
+
     this.requirement = requirement;
     this.watermarkMsByGroup = Map.copyOf(watermarkMsByGroup);
     this.cutOffSites = List.copyOf(cutOffSites);
@@ -81,9 +82,9 @@ public final class ReconciledView {
   }
 
   /**
-   * Must follow the last query of amounts. If the period keeps changing, it has the changed rows
-   * compared with the peers and the logs, and adds their batches to the read position and the
-   * unaudited ranges.
+   * Must follow the last query of amounts, and precede the use of the read position and the
+   * unaudited ranges. If the period keeps changing, it has the changed rows compared with the peers
+   * and the logs, and adds their batches to both.
    *
    * @throws ServiceException {@code not_reconciled} if the queries' results must be discarded
    */
@@ -102,11 +103,11 @@ public final class ReconciledView {
   }
 
   public ReadPosition getReadPosition() {
-    return sources.readPosition();
+    return getSources().readPosition();
   }
 
   public List<UnauditedRange> getUnauditedRanges() {
-    return sources.unauditedRanges();
+    return getSources().unauditedRanges();
   }
 
   /** Returns the unreachable sites. Events that they still hold become adjustments. */
@@ -128,6 +129,10 @@ public final class ReconciledView {
           "The sites deleted the log batches %s before an audit had compared them with the replicas. Set accept_unaudited to bill the stored events; the statement then lists the batches."
               .formatted(unaccepted));
     }
+  }
+
+  private Sources getSources() {
+    return Objects.requireNonNull(sources, "confirmReads has not been called");
   }
 
   private static Coverage collectDeleted(Collection<UnauditedRange> ranges) {

@@ -24,13 +24,11 @@ record SourceAudit(NodeEnvironment environment, Reconciler reconciler, Statement
   /** Works like {@link #findSources}, after an audit by sums if that is necessary. */
   ReconciledView.@Nullable Sources auditSums(ViewScope scope, Map<String, Coverage> batchesByNode)
       throws IOException, InterruptedException {
-    ReconciledView.Sources sources = findSources(scope, batchesByNode);
-    if (sources != null) {
-      return sources;
-    }
+    Coverage batches = batchesByNode.values().stream().reduce(Coverage.EMPTY, Coverage::union);
     CompletableFuture<?> audit =
-        reconciler.startSumAudit(
-            batchesByNode.values().stream().reduce(Coverage.EMPTY, Coverage::union));
+        reconciler.readLocalAuditProgress().selectPending(batches, scope.topology()).isEmpty()
+            ? CompletableFuture.allOf()
+            : reconciler.startSumAudit(batches);
     while (!environment.threads().awaitCompletion(audit, SITE_POLL_INTERVAL_MS)) {
       // The polls also tell the audit which nodes it must omit.
       var _ = gate.pollReplicas(scope.topology(), List.of());

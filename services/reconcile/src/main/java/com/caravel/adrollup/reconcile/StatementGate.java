@@ -96,8 +96,8 @@ public final class StatementGate {
    *
    * @param billed what the preceding statement has read, which a restored shard can lack
    * @throws ServiceException UNAVAILABLE unless ranges are closed; two replicas of each shard have
-   *     verified them or can recount their changes; and all readable log batches behind them are
-   *     audited
+   *     verified them or can recount their changes; and, unless they must be recounted, all
+   *     readable log batches behind them are audited
    */
   public ReconciledView openView(List<TimeRange> ranges, ReadPosition billed)
       throws IOException, InterruptedException {
@@ -146,13 +146,9 @@ public final class StatementGate {
             minPosition,
             watermarks.watermarkMsByGroup(),
             responsesByNode);
-    ReconciledView.Sources sources = sourceAudit.auditSums(scope, scope.getBatchesByNode());
-    if (sources == null) {
-      throw startReconciliation(span);
-    }
     return new ReconciledView(
         responses.stream().allMatch(ReconcileProtocol.CheckResponse::verified)
-            ? new VerifiedReader(queries, checkOperation, scope, sources)
+            ? createVerifiedReader(scope)
             : new RecountingReader(
                 this,
                 sourceAudit,
@@ -160,10 +156,18 @@ public final class StatementGate {
                 recountOperation,
                 new ReplicaClient(environment, reconciler.getFailureDetector(), NODE_TIMEOUT_MS),
                 scope),
-        sources,
         listSites(cutOffGroups),
         requirement,
         watermarks.watermarkMsByGroup());
+  }
+
+  private VerifiedReader createVerifiedReader(ViewScope scope)
+      throws IOException, InterruptedException {
+    ReconciledView.Sources sources = sourceAudit.auditSums(scope, scope.getBatchesByNode());
+    if (sources == null) {
+      throw startReconciliation(scope.range());
+    }
+    return new VerifiedReader(queries, checkOperation, scope, sources);
   }
 
   SiteLogs.Position fetchPosition() throws IOException, InterruptedException {

@@ -71,7 +71,7 @@ class StatementGateTest {
   @Test
   @Order(1)
   void readsNoReplicaWhoseRowsChangedAfterTheGate() throws Exception {
-    ReconciledView view = openView();
+    ReconciledView view = openConfirmedView();
     assertThat(view.getUnauditedRanges()).isEmpty();
     assertThat(view.getCutOffSites()).isEmpty();
     List<EventBatch> wrongRows =
@@ -143,7 +143,7 @@ class StatementGateTest {
     assertThat(cluster.runReconciliation(false).at("/errors/0").asText())
         .contains("their site has deleted them");
 
-    ReconciledView view = openView();
+    ReconciledView view = openConfirmedView();
 
     assertThat(view.getUnauditedRanges())
         .extracting(UnauditedRange::ranges)
@@ -154,7 +154,9 @@ class StatementGateTest {
 
     DataLoss loss = new DataLoss("east", "east", deleted, false, null, 1, "lost disk", null);
     cluster.installTopology(current -> new TopologyBuilder(current).addDataLoss(loss).build());
-    assertThat(openView().getUnauditedRanges()).as("after the declaration of the loss").isEmpty();
+    assertThat(openConfirmedView().getUnauditedRanges())
+        .as("after the declaration of the loss")
+        .isEmpty();
   }
 
   @Test
@@ -171,6 +173,12 @@ class StatementGateTest {
         .filteredOn(range -> range.reason() == UnauditedRange.Reason.UNREACHABLE)
         .extracting(range -> range.ranges().getBatchCount())
         .containsExactly(1L);
+  }
+
+  private ReconciledView openConfirmedView() throws Exception {
+    ReconciledView view = openView();
+    view.confirmReads();
+    return view;
   }
 
   private ReconciledView openView() throws Exception {

@@ -74,7 +74,10 @@ final class FoldExecutor {
     return totals;
   }
 
-  /** Returns the sum of {@link ChunkInserter#takeCopySum}, less the terms of the rows that were folded without coverage. */
+  /**
+   * Returns the sum of {@link ChunkInserter#takeCopySum}, less the terms of the rows that were
+   * folded without coverage.
+   */
   long getCopySum() {
     return copySum;
   }
