@@ -155,7 +155,10 @@ final class ReportSender {
 
   /** Takes the first answer in each equal part of the phase that fits the size limit. */
   private synchronized boolean reserveSample(long scheduledMs, int length) {
-    int maxCount = context.schedule().getPlan().checkedAnswersPerPhase();
+    int maxCount =
+        Math.ceilDiv(
+            context.schedule().getPlan().checkedAnswersPerPhase(),
+            context.schedule().getDeployment().getMachines(Machine.Role.CLIENT).size());
     if (sampledCount >= maxCount
         || scheduledMs < startMs + sampledCount * (endMs - startMs) / maxCount
         || sampledCharacters + length > MAX_SAMPLED_CHARACTERS) {
