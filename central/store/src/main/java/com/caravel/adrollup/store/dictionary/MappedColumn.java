@@ -108,6 +108,13 @@ final class MappedColumn implements Column {
     return rank < 0 ? -1 : codesByRank.mapCode(rank);
   }
 
+  /** Applies {@link #findValueCode} to each of texts. */
+  int[] findValueCodes(byte[][] texts) {
+    return Arrays.stream(values.findRanks(texts))
+        .map(rank -> rank < 0 ? -1 : codesByRank.mapCode(rank))
+        .toArray();
+  }
+
   @Override
   public int getValueCode(int tupleCode) {
     return projection.mapCode(tupleCode);

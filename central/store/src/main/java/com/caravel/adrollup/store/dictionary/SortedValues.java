@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.dictionary;
 
+import com.caravel.adrollup.model.DigitSorter;
 import com.caravel.adrollup.model.BinarySearch;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.column.ByteSource;
@@ -102,17 +103,71 @@ final class SortedValues {
     if (decoded != null) {
       return decoded.findRank(value);
     }
-    Reader reader = THREAD_READERS.get();
     byte[][] firsts = firstValues.findValue(READS_PER_SEARCH);
-    int endRank =
-        BLOCK_VALUE_COUNT
-            * BinarySearch.findFirst(
-                countBlocks(),
-                block ->
-                    (firsts != null
-                            ? Arrays.compareUnsigned(firsts[block], value)
-                            : reader.compareValue(this, block * BLOCK_VALUE_COUNT, value))
-                        > 0);
+    return findRankBefore(value, findEndBlock(value, firsts, 0, countBlocks()));
+  }
+
+  /**
+   * Applies {@link #findRank} to each of values. In their order, each result narrows the searches
+   * of its neighbors, which then read few blocks.
+   */
+  int[] findRanks(byte[][] values) {
+    int[] ranks = new int[values.length];
+    int readCount = (int) Math.min((long) READS_PER_SEARCH * values.length, Integer.MAX_VALUE);
+    DecodedValues decoded = copy.findValue(readCount);
+    if (decoded != null) {
+      Arrays.setAll(ranks, index -> decoded.findRank(values[index]));
+    } else {
+      new SortedSearch(values, firstValues.findValue(readCount), ranks)
+          .searchRange(0, values.length, 0, countBlocks());
+    }
+    return ranks;
+  }
+
+  /** One call of {@link #findRanks}. */
+  private final class SortedSearch {
+    private final byte[][] values;
+    private final byte @Nullable [][] firsts;
+    private final int[] ranks;
+    private final int[] order;
+
+    SortedSearch(byte[][] values, byte @Nullable [][] firsts, int[] ranks) {
+      this.values = values;
+      this.firsts = firsts;
+      this.ranks = ranks;
+      order = DigitSorter.sortTexts(values);
+    }
+
+    /** Searches for order[start, end), whose end blocks are in [minBlock, maxBlock]. */
+    void searchRange(int start, int end, int minBlock, int maxBlock) {
+      if (start < end) {
+        int middle = (start + end) >>> 1;
+        byte[] value = values[order[middle]];
+        int endBlock = findEndBlock(value, firsts, minBlock, maxBlock);
+        ranks[order[middle]] = findRankBefore(value, endBlock);
+        searchRange(start, middle, minBlock, endBlock);
+        searchRange(middle + 1, end, endBlock, maxBlock);
+      }
+    }
+  }
+
+  /** Returns the first block from minBlock on that starts above value, or else maxBlock. */
+  private int findEndBlock(byte[] value, byte @Nullable [][] firsts, int minBlock, int maxBlock) {
+    Reader reader = THREAD_READERS.get();
+    return minBlock
+        + BinarySearch.findFirst(
+            maxBlock - minBlock,
+            index ->
+                (firsts != null
+                        ? Arrays.compareUnsigned(firsts[minBlock + index], value)
+                        : reader.compareValue(this, (minBlock + index) * BLOCK_VALUE_COUNT, value))
+                    > 0);
+  }
+
+  /** Returns the rank of value in the block before endBlock, or -1. */
+  private int findRankBefore(byte[] value, int endBlock) {
+    Reader reader = THREAD_READERS.get();
+    int endRank = BLOCK_VALUE_COUNT * endBlock;
     for (int rank = Math.max(0, endRank - BLOCK_VALUE_COUNT);
         rank < Math.min(endRank, getCount());
         rank++) {

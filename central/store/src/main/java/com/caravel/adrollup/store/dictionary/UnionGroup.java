@@ -9,6 +9,9 @@ final class UnionGroup {
   /** Mapping this many tuples takes a few milliseconds, for which a query may wait. */
   private static final int TUPLES_PER_STEP = 1 << 12;
 
+  /** The more values are searched together, the fewer blocks each of them reads. */
+  private static final int TUPLES_PER_LONG_STEP = 1 << 15;
+
   final ExtendedCodes tuples;
   private final MappedGroup fileGroup;
   private final Dictionary live;
@@ -41,7 +44,7 @@ final class UnionGroup {
     int tupleCount = live.getTupleCount(group);
     while (tuples.getLiveCodeCount() < tupleCount) {
       cancellationCheck.run();
-      extendTo(Math.min(tupleCount, tuples.getLiveCodeCount() + TUPLES_PER_STEP));
+      extendTo(Math.min(tupleCount, tuples.getLiveCodeCount() + TUPLES_PER_LONG_STEP));
     }
   }
 
@@ -96,19 +99,31 @@ final class UnionGroup {
     return live.getGroup(group).getColumn(columnIndex);
   }
 
+  /** Maps the values of one column that the live tuples before liveTupleCount have. */
+  private void extendValues(int columnIndex, int liveTupleCount) {
+    Column column = getLiveColumn(columnIndex);
+    int startCode = values[columnIndex].getLiveCodeCount();
+    // Live values are numbered in the order of their first tuples.
+    int endCode =
+        IntStream.range(tuples.getLiveCodeCount(), liveTupleCount)
+            .map(tuple -> column.getValueCode(tuple) + 1)
+            .reduce(startCode, Math::max);
+    byte[][] texts = new byte[endCode - startCode][];
+    Arrays.setAll(texts, index -> column.getValue(startCode + index));
+    for (int fileCode : fileGroup.getColumn(columnIndex).findValueCodes(texts)) {
+      values[columnIndex].appendCode(fileCode);
+    }
+  }
+
   private synchronized void extendTo(int liveTupleCount) {
+    for (int index = 0; index < values.length; index++) {
+      extendValues(index, liveTupleCount);
+    }
     int[] valueCodes = new int[values.length];
     for (int tuple = tuples.getLiveCodeCount(); tuple < liveTupleCount; tuple++) {
       boolean mayBeInFile = true;
       for (int index = 0; index < values.length; index++) {
-        Column column = getLiveColumn(index);
-        int liveCode = column.getValueCode(tuple);
-        // Live values are numbered in the order of their first tuples.
-        if (liveCode == values[index].getLiveCodeCount()) {
-          values[index].appendCode(
-              fileGroup.getColumn(index).findValueCode(column.getValue(liveCode)));
-        }
-        valueCodes[index] = values[index].mapCode(liveCode);
+        valueCodes[index] = values[index].mapCode(getLiveColumn(index).getValueCode(tuple));
         mayBeInFile &= values[index].isInBase(valueCodes[index]);
       }
       tuples.appendCode(mayBeInFile ? fileGroup.findOrderedTuple(valueCodes) : -1);

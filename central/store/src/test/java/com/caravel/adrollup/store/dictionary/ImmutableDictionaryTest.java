@@ -188,6 +188,33 @@ class ImmutableDictionaryTest {
     assertThat(detectedCount).isGreaterThan(150);
   }
 
+  /** The first searches read the file, and the later ones its copies. */
+  @Test
+  void searchOfManyValuesFindsTheCodeOfEach() throws IOException {
+    Dictionary expected = createDictionary(7, 5_000);
+    Dictionary converted = createDictionary(7, 5_000);
+    converted.makeImmutable(directory, tasks);
+    Column source = expected.getPart(INVENTORY_INDEX).getColumn(1);
+    MappedColumn column = converted.getMapped().parts().get(INVENTORY_INDEX).getColumn(1);
+
+    for (int count : new int[] {0, 1, 12, 100, 3_000}) {
+      byte[][] texts = new byte[count][];
+      for (int index = 0; index < count; index++) {
+        byte[] value = source.getValue(random.nextInt(source.getValueCount()));
+        texts[index] =
+            switch (random.nextInt(8)) {
+              case 0 -> new byte[0];
+              case 1 -> new byte[] {(byte) 0xFF};
+              case 2, 3 -> Arrays.copyOf(value, random.nextInt(value.length + 2));
+              default -> value;
+            };
+      }
+
+      assertThat(column.findValueCodes(texts))
+          .isEqualTo(Arrays.stream(texts).mapToInt(source::findValueCode).toArray());
+    }
+  }
+
   @Test
   void successorKeepsOnlyTheCodesOfAdvertisers() {
     Dictionary full = createDictionary(7, 500);
