@@ -1,15 +1,18 @@
 package com.caravel.adrollup.store.dictionary;
 
 import com.caravel.adrollup.model.BinarySearch;
+import com.caravel.adrollup.model.DigitSorter;
 import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.file.IntArray;
 import com.caravel.adrollup.store.file.ParallelTasks;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /** An immutable {@link GroupDictionary} in a mapped file. */
 final class MappedGroup extends GroupDictionary {
@@ -176,7 +179,7 @@ final class MappedGroup extends GroupDictionary {
     hashes.readRange(2 * tuples.start(), halves.length, halves);
     byte[][] values = new byte[columns.length][];
     int[] ranks = new int[columns.length];
-    for (int row = 0; row < tuples.getCount(); row++) {
+    for (int row : orderRows(projections, isOrdered)) {
       for (int index = 0; index < columns.length; index++) {
         ranks[index] = projections[index][row];
         values[index] = readers.get(index).apply(ranks[index]);
@@ -186,6 +189,18 @@ final class MappedGroup extends GroupDictionary {
       check(hashTuple(layout.encodeTuple(values)) == storedHash, "tuple hash", code);
       check(!isOrdered || code == 0 || compareTuple(code - 1, ranks) < 0, "tuple order", code);
     }
+  }
+
+  /** Returns the rows in an order that reads the column with the most values sequentially. */
+  private int[] orderRows(int[][] ranksByColumn, boolean isOrdered) {
+    int[] ranks =
+        ranksByColumn[
+            IntStream.range(0, columns.length)
+                .boxed()
+                .max(Comparator.comparingInt(index -> columns[index].getValueCount()))
+                .orElseThrow()];
+    return DigitSorter.sortItems(
+        ranks.length, isOrdered ? List.of() : List.of(row -> ranks[row]), ranks.length);
   }
 
   private static void check(boolean isValid, String structure, int code) throws IOException {

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.store.dictionary;
 
-import com.caravel.adrollup.model.DigitSorter;
 import com.caravel.adrollup.model.BinarySearch;
+import com.caravel.adrollup.model.DigitSorter;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.column.CachedCopy;
