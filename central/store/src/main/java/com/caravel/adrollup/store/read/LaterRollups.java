@@ -34,6 +34,9 @@ final class LaterRollups {
   /** Adding a row costs about three scans of it, so a rollup for fewer requests is a loss. */
   private static final int MIN_REQUEST_COUNT = 3;
 
+  /** Four uncompressed rollups must fit, or each would be built again after its eviction. */
+  private static final int MIN_BUDGET_BYTES_PER_ROW = 4 * 48;
+
   private static final int BYTES_PER_ENTRY = 256;
 
   private record Key(int sectionId, List<Axis> axes) {}
@@ -112,9 +115,8 @@ final class LaterRollups {
     return rollup == null ? null : rollup.selectRows(request);
   }
 
-  private static @Nullable SectionRollup tryBuildRollup(
-      Segment segment, Scan rows, List<Axis> axes) {
-    if (rows.getRowCount() > MAX_ROW_COUNT) {
+  private @Nullable SectionRollup tryBuildRollup(Segment segment, Scan rows, List<Axis> axes) {
+    if (rows.getRowCount() > Math.min(MAX_ROW_COUNT, maxBytes / MIN_BUDGET_BYTES_PER_ROW)) {
       return null;
     }
     int amountCount =
