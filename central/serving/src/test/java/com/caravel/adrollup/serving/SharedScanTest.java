@@ -146,6 +146,25 @@ class SharedScanTest {
   }
 
   @Test
+  void windowsFollowTheSlotsOwnNumberOfGroups() throws IOException {
+    List<Event> events = Stream.generate(generator::createEvent).limit(2_000).toList();
+    // It keeps 1,365 groups, which is two full ranges but most of this slot's.
+    TableEngine smallEngine = new TableEngine(resources, 2, 1 << 19);
+    try (TestTables tables = new TestTables()) {
+      List<TableRead> reads = List.of(new TableRead(tables.buildTable(SPEC, events, BuildLimits.DEFAULT)));
+      int width = GroupHash.LIMIT / 64;
+      List<PartialResult> ranges =
+          IntStream.range(0, 64)
+              .mapToObj(range -> GroupSelection.ofHashRange(range * width, (range + 1) * width, 500))
+              .map(selection -> simulation.await(smallEngine.computeGroups(query, selection, reads, List.of(), 1, scheduler.createJob(new Cancellation()))))
+              .toList();
+
+      assertThat(countEvents(ranges)).isEqualTo(2_000);
+      assertThat(ranges).filteredOn(groups -> groups.getStats().byteCount() > 0).hasSizeLessThan(6);
+    }
+  }
+
+  @Test
   void aSearchOfFewGroupsScansAtMostTwice() throws IOException {
     List<Event> events = Stream.generate(generator::createEvent).limit(2_000).toList();
     ReportQuery hours =

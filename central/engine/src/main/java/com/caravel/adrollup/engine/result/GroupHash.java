@@ -1,5 +1,6 @@
 package com.caravel.adrollup.engine.result;
 
+import java.util.Arrays;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 
@@ -36,6 +37,29 @@ public final class GroupHash {
   /** Converts the sum of the multiplied value hashes to the group's hash. */
   public static int finishHash(int sum) {
     return sum >>> 2;
+  }
+
+  /** Returns {@link #hashRow} of each row, and hashes each distinct string once. */
+  public static int[] hashRows(PartialResult result) {
+    int[] sums = new int[result.getRowCount()];
+    for (int keyIndex = 0; keyIndex < result.keys.size(); keyIndex++) {
+      int multiplier = getMultiplier(keyIndex);
+      switch (result.keys.get(keyIndex)) {
+        case TextColumn text -> {
+          int[] terms = Arrays.stream(text.values).mapToInt(GroupHash::hashText).toArray();
+          for (int row = 0; row < sums.length; row++) {
+            sums[row] += terms[text.codes[row]] * multiplier;
+          }
+        }
+        case LongColumn longs -> {
+          for (int row = 0; row < sums.length; row++) {
+            sums[row] += longs.hashValue(row) * multiplier;
+          }
+        }
+      }
+    }
+    Arrays.setAll(sums, row -> finishHash(sums[row]));
+    return sums;
   }
 
   public static int hashRow(PartialResult result, int row) {

@@ -1,5 +1,9 @@
 package com.caravel.adrollup.serving.scan;
 
+import com.caravel.adrollup.engine.result.HashPredicate;
+import com.caravel.adrollup.engine.result.GroupHash;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.PartialResultCodec;
@@ -25,6 +29,10 @@ final class GroupCache {
   private static final int BYTES_PER_GROUP = 96;
   private static final int MAX_GROUP_COUNT = 1 << 22;
   private static final int SEARCH_BYTES = 4 << 10;
+  private static final double FILL_FACTOR = 0.85;
+
+  /** Each failure halves a search's windows, until they follow from the size of its ranges. */
+  private static final int MAX_FAILURE_COUNT = 3;
 
   /** The most groups of one window. */
   final int maxGroupCount;
@@ -40,11 +48,16 @@ final class GroupCache {
    * All groups of {@code selection}, which has no condition on sums.
    *
    * @param groups empty if the scan failed, or had too many
+   * @param hashes the {@link GroupHash} of each of those, once a selection has needed them
    */
   record Window(
       ReportQuery query,
       GroupSelection selection,
-      CompletableFuture<Optional<PartialResult>> groups) {
+      CompletableFuture<Optional<PartialResult>> groups, AtomicReference<int @Nullable []> hashes) {
+    Window(ReportQuery query, GroupSelection selection, CompletableFuture<Optional<PartialResult>> groups) {
+      this(query, selection, groups, new AtomicReference<>());
+    }
+
     /** Returns whether this window has all that {@code input} selects. */
     boolean coversInput(ScanInput input) {
       GroupSelection other = input.selection();
@@ -62,7 +75,7 @@ final class GroupCache {
       if (requested.scope().equals(selection.scope())) {
         requested = requested.withScope(RowScope.ALL);
       }
-      PartialResult selected = requested.withShapeOf(adapted).filterGroups(adapted, rows);
+      PartialResult selected = requested.withShapeOf(adapted).filterGroups(adapted, requested.restrictsHashes() ? selectByHash(requested, rows) : rows);
       boolean fits = Math.min(selected.getRowCount(), adapted.limit()) <= requested.maxRowCount();
       boolean isUnordered =
           requested.kind() == GroupSelection.Kind.UNORDERED
@@ -76,6 +89,22 @@ final class GroupCache {
       }
       return selected.withStats(stats).withProfile(rows.getProfile());
     }
+
+    /** An exchange reads a window in many ranges, each of which would hash all of its keys. */
+    private PartialResult selectByHash(GroupSelection requested, PartialResult rows) {
+      int[] known = hashes.get();
+      int[] rowHashes = known != null ? known : GroupHash.hashRows(rows);
+      hashes.set(rowHashes);
+      int[] matches = new int[rowHashes.length];
+      new HashPredicate(requested).matchHashes(rowHashes, rowHashes.length, matches);
+      int count = 0;
+      for (int row = 0; row < matches.length; row++) {
+        if (matches[row] == 1) {
+          matches[count++] = row;
+        }
+      }
+      return rows.selectRows(Arrays.copyOf(matches, count));
+    }
   }
 
   /** What the rounds of one report have done on some tables. Guarded by the cache. */
@@ -83,6 +112,13 @@ final class GroupCache {
     private final Key key;
     private @Nullable Window window;
     private long scannedRowCount;
+
+    /** The groups for each hash in the last window, or 0. */
+    private double groupsPerHash;
+
+    /** How often a window has lacked memory, or another search has displaced it. */
+    private int failureCount;
+
     private long byteCount;
 
     private Search(Key key) {
@@ -98,6 +134,15 @@ final class GroupCache {
     void addScannedRows(long rowCount) {
       synchronized (GroupCache.this) {
         scannedRowCount += rowCount;
+      }
+    }
+
+    /** Returns the width of hashes whose groups would fill a window, or 0 if that is unknown. */
+    long estimateWindowWidth() {
+      synchronized (GroupCache.this) {
+        return groupsPerHash == 0 || failureCount >= MAX_FAILURE_COUNT
+            ? 0
+            : (long) Math.min(GroupHash.LIMIT, FILL_FACTOR * (maxGroupCount >> failureCount) / groupsPerHash);
       }
     }
 
@@ -118,12 +163,16 @@ final class GroupCache {
 
     /** Completes a window that {@link #claimWindow} has accepted. */
     void fillWindow(Window filled, PartialResult groups) {
-      boolean fits = !groups.isTruncated() && groups.estimateByteSize() <= maxBytes - SEARCH_BYTES;
+      long windowBytes = groups.estimateByteSize() + (long) Integer.BYTES * groups.getRowCount();
+      boolean fits = !groups.isTruncated() && windowBytes <= maxBytes - SEARCH_BYTES;
+      long groupCount = groups.getRowCount() + groups.getOmittedGroupCount();
       synchronized (GroupCache.this) {
         if (filled.equals(window)) {
-          resizeSearch(this, SEARCH_BYTES + (fits ? groups.estimateByteSize() : 0));
-          // Where all groups are too many, windows of some ranges may still fit.
-          window = fits || filled.selection.restrictsHashes() ? window : null;
+          groupsPerHash = (groupCount + 1.0) / Math.max(1, filled.selection.hashEnd() - filled.selection.hashStart());
+          failureCount += !fits && filled.selection.restrictsHashes() ? 1 : 0;
+          // Narrower windows may still fit. After that, the ranges of a failed one scan alone.
+          window = fits || (filled.selection.restrictsHashes() && failureCount > MAX_FAILURE_COUNT) ? window : null;
+          resizeSearch(this, SEARCH_BYTES + (fits ? windowBytes : 0));
         }
       }
       filled.groups.complete(fits ? Optional.of(groups) : Optional.empty());
@@ -164,7 +213,16 @@ final class GroupCache {
       search.byteCount = byteCount;
     }
     while (totalBytes > maxBytes) {
-      totalBytes -= searches.pollFirstEntry().getValue().byteCount;
+      Search oldest = searches.pollFirstEntry().getValue();
+      totalBytes -= oldest.byteCount;
+      if (oldest.window != null && oldest.window.selection.restrictsHashes() && oldest.byteCount > SEARCH_BYTES) {
+        // Two slots of one exchange would displace each other in every range, so each learns of it.
+        oldest.window = null;
+        oldest.failureCount++;
+        oldest.byteCount = SEARCH_BYTES;
+        searches.put(oldest.key, oldest);
+        totalBytes += SEARCH_BYTES;
+      }
     }
   }
 }
