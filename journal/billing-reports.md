@@ -30,6 +30,8 @@ One store on 4 cores of a busy host, with all 3,000 advertisers and late events.
 
 **The first version summed on the planning thread,** and read the whole memtable once for each day. On one shard at 1.5 million events/s that took 180 to 360 ms. The parallel stage gains only where cores are idle, as the last row shows.
 
+On 66 machines, with the first version, the median fell from 256 to 92 ms at 125 reports/s, and from 344 to 100 ms at 500. The p99 was 240 and 800 ms instead of 784 and 1,120. Other changes shared that run.
+
 ## What remains
 
 - Each replica reads each new row at least twice, in its memtable and in its segment, and again after a merge.

@@ -23,3 +23,4 @@ Large hash tables also competed with those groups, and a scan that got no memory
 ## Checked
 
 `SharedScanTest` runs a search while another query holds the whole quota, and `LargeResultTest` has reports that must wait. The repetition of one scan has no test of its own.
+The refusals were not reproduced on a cluster. The next run on 66 machines had none in its first three phases, but neither had those phases before.

@@ -18,7 +18,11 @@ The host's speed changed by a third within minutes, so two builds ran at the sam
 | A unit's tables are always merged, and one may have 4 million groups | A merged table over a million groups discarded a complete scan. | One of the 113 reports read 17M rows instead of 34M. The mean did not change. |
 | The directory of placements is built without branches, in two cells per value | Every report by placement builds one. | 19 to 8 ms for 512,000 values |
 | Lookups hash from one table per axis, test a Bloom filter for each row, and the list only for each group. Two sums are added in one loop, and a growing index compares no keys. | | 8% of the CPU time together, and 6% with tables of 7 days |
+| A window is as wide as the slot's own groups allow, and halves if it lacks memory or is displaced. It keeps its groups' hashes. | An exchange's ranges suit its largest source, so a slot of mean size scanned four times too often. | For 4.7M groups in 150 ranges, 7 scans instead of 28. Two such slots on one node took 26 instead of 56, and 8.5 CPU s instead of 14.0. |
 | Holders count distinct values in place | All groups passed through the coordinator, one range after another. | One scan of each slot, in `GroupExchangeTest`. Not timed. |
+
+On 66 machines at 500 reports/s, the p99 was then 1.2 s instead of 1.6 in the same phase. That run had another seed, multi-day tables and daily rollups, and lacked the change to windows, so it does not show these changes' share.
+Its two slowest reports, of 8 and 9 s, grouped by hour, creative and more, without publisher or placement. They led to that change.
 
 ## What did not pay
 

@@ -151,12 +151,23 @@ class SharedScanTest {
     // It keeps 1,365 groups, which is two full ranges but most of this slot's.
     TableEngine smallEngine = new TableEngine(resources, 2, 1 << 19);
     try (TestTables tables = new TestTables()) {
-      List<TableRead> reads = List.of(new TableRead(tables.buildTable(SPEC, events, BuildLimits.DEFAULT)));
+      List<TableRead> reads =
+          List.of(new TableRead(tables.buildTable(SPEC, events, BuildLimits.DEFAULT)));
       int width = GroupHash.LIMIT / 64;
       List<PartialResult> ranges =
           IntStream.range(0, 64)
-              .mapToObj(range -> GroupSelection.ofHashRange(range * width, (range + 1) * width, 500))
-              .map(selection -> simulation.await(smallEngine.computeGroups(query, selection, reads, List.of(), 1, scheduler.createJob(new Cancellation()))))
+              .mapToObj(
+                  range -> GroupSelection.ofHashRange(range * width, (range + 1) * width, 500))
+              .map(
+                  selection ->
+                      simulation.await(
+                          smallEngine.computeGroups(
+                              query,
+                              selection,
+                              reads,
+                              List.of(),
+                              1,
+                              scheduler.createJob(new Cancellation()))))
               .toList();
 
       assertThat(countEvents(ranges)).isEqualTo(2_000);

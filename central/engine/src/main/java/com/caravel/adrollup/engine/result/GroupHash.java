@@ -1,8 +1,8 @@
 package com.caravel.adrollup.engine.result;
 
-import java.util.Arrays;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Arrays;
 
 /**
  * A hash of a group's key values that is equal on every shard, whatever its dictionaries. It is

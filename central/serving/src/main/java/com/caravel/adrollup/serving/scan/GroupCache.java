@@ -1,10 +1,8 @@
 package com.caravel.adrollup.serving.scan;
 
-import com.caravel.adrollup.engine.result.HashPredicate;
 import com.caravel.adrollup.engine.result.GroupHash;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicReference;
 import com.caravel.adrollup.engine.result.GroupSelection;
+import com.caravel.adrollup.engine.result.HashPredicate;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.PartialResultCodec;
 import com.caravel.adrollup.engine.result.ResultFinisher;
@@ -14,11 +12,13 @@ import com.caravel.adrollup.model.query.ReportQuery;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +53,12 @@ final class GroupCache {
   record Window(
       ReportQuery query,
       GroupSelection selection,
-      CompletableFuture<Optional<PartialResult>> groups, AtomicReference<int @Nullable []> hashes) {
-    Window(ReportQuery query, GroupSelection selection, CompletableFuture<Optional<PartialResult>> groups) {
+      CompletableFuture<Optional<PartialResult>> groups,
+      AtomicReference<int @Nullable []> hashes) {
+    Window(
+        ReportQuery query,
+        GroupSelection selection,
+        CompletableFuture<Optional<PartialResult>> groups) {
       this(query, selection, groups, new AtomicReference<>());
     }
 
@@ -75,7 +79,11 @@ final class GroupCache {
       if (requested.scope().equals(selection.scope())) {
         requested = requested.withScope(RowScope.ALL);
       }
-      PartialResult selected = requested.withShapeOf(adapted).filterGroups(adapted, requested.restrictsHashes() ? selectByHash(requested, rows) : rows);
+      PartialResult selected =
+          requested
+              .withShapeOf(adapted)
+              .filterGroups(
+                  adapted, requested.restrictsHashes() ? selectByHash(requested, rows) : rows);
       boolean fits = Math.min(selected.getRowCount(), adapted.limit()) <= requested.maxRowCount();
       boolean isUnordered =
           requested.kind() == GroupSelection.Kind.UNORDERED
@@ -142,7 +150,9 @@ final class GroupCache {
       synchronized (GroupCache.this) {
         return groupsPerHash == 0 || failureCount >= MAX_FAILURE_COUNT
             ? 0
-            : (long) Math.min(GroupHash.LIMIT, FILL_FACTOR * (maxGroupCount >> failureCount) / groupsPerHash);
+            : (long)
+                Math.min(
+                    GroupHash.LIMIT, FILL_FACTOR * (maxGroupCount >> failureCount) / groupsPerHash);
       }
     }
 
@@ -168,10 +178,15 @@ final class GroupCache {
       long groupCount = groups.getRowCount() + groups.getOmittedGroupCount();
       synchronized (GroupCache.this) {
         if (filled.equals(window)) {
-          groupsPerHash = (groupCount + 1.0) / Math.max(1, filled.selection.hashEnd() - filled.selection.hashStart());
+          groupsPerHash =
+              (groupCount + 1.0)
+                  / Math.max(1, filled.selection.hashEnd() - filled.selection.hashStart());
           failureCount += !fits && filled.selection.restrictsHashes() ? 1 : 0;
           // Narrower windows may still fit. After that, the ranges of a failed one scan alone.
-          window = fits || (filled.selection.restrictsHashes() && failureCount > MAX_FAILURE_COUNT) ? window : null;
+          window =
+              fits || (filled.selection.restrictsHashes() && failureCount > MAX_FAILURE_COUNT)
+                  ? window
+                  : null;
           resizeSearch(this, SEARCH_BYTES + (fits ? windowBytes : 0));
         }
       }
@@ -215,7 +230,9 @@ final class GroupCache {
     while (totalBytes > maxBytes) {
       Search oldest = searches.pollFirstEntry().getValue();
       totalBytes -= oldest.byteCount;
-      if (oldest.window != null && oldest.window.selection.restrictsHashes() && oldest.byteCount > SEARCH_BYTES) {
+      if (oldest.window != null
+          && oldest.window.selection.restrictsHashes()
+          && oldest.byteCount > SEARCH_BYTES) {
         // Two slots of one exchange would displace each other in every range, so each learns of it.
         oldest.window = null;
         oldest.failureCount++;

@@ -44,7 +44,10 @@ record SearchScanner(
     long width = (long) selection.hashEnd() - selection.hashStart();
     // The ranges suit the largest source, so a smaller one can keep more of them.
     long estimatedWidth = search.estimateWindowWidth() / Math.max(1, width) * width;
-    long windowWidth = estimatedWidth > width ? estimatedWidth : width * (cache.maxGroupCount / Math.max(1, selection.maxRowCount()));
+    long windowWidth =
+        estimatedWidth > width
+            ? estimatedWidth
+            : width * (cache.maxGroupCount / Math.max(1, selection.maxRowCount()));
     if (selection.kind() == GroupSelection.Kind.UNORDERED
         && selection.hashes().isEmpty()
         && input.query().having().isEmpty()
