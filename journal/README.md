@@ -77,6 +77,8 @@ A file describes the code as it was when the decision was made; [the manual](../
 - [Striped reports](striped-reports.md)
 - [Admission control](query-admission.md)
 - [Admitting a report once](admit-once.md)
+- [Refusals for memory](query-memory.md)
+- [Reports of all advertisers](billing-reports.md)
 - [Time zone rules](time-zone-rules.md)
 
 ## Serving tables
@@ -87,7 +89,9 @@ A file describes the code as it was when the decision was made; [the manual](../
 - [Serving tables across the cluster](serving-cluster.md)
 - [The path of a report on serving tables](serving-routing.md)
 - [The largest advertiser's scans](serving-scans.md)
+- [The slowest scans of tables](slowest-scans.md)
 - [Serving tables of open days](open-day-tables.md)
+- [The cost of the rows after the last cutoff](newest-rows.md)
 
 ## Interfaces for reports
 
@@ -147,4 +151,5 @@ A file describes the code as it was when the decision was made; [the manual](../
 - [Scaling from one shard to eight](shard-scaling.md)
 - [Six sites on separate machines](separate-machines.md)
 - [Comparing with ClickHouse and DuckDB](peer-comparison.md)
+- [Reports' tail on one machine](one-machine-tail.md)
 - [Performance of releases 0.1.0 to 0.3.0](earlier-performance.md)

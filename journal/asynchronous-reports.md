@@ -13,7 +13,7 @@ one, so nothing monitors runs. Two runs can coexist after a partition, and curso
 **Measurement.** `ExportBenchmark --rows 1200000` on two shards with 384 MB heaps, on a 2-core machine
 with a load average near 30, from cold JVMs: every row was correct and in order. Computing took 23.7 s,
 and the downloads 3.6 s (CSV, 45 MB), 6.6 s (NDJSON, 158 MB) and 21.0 s (Parquet, 10 MB). These times
-mostly reflect the machine's load. [Billing](../docs/billing.md#measurements) has the run with 20 million rows.
+mostly reflect the machine's load. [Billing](earlier-performance.md#reconciliation-statements-and-raw-events) has the run with 20 million rows.
 
 **Splits.** An id named its shard, so a split lost the shard's reports. It now holds a position in the hash
 space. Children copy the definitions in their range from the parent, and new ones are written to both. The

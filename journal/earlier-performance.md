@@ -214,3 +214,85 @@ takes about 10 minutes on 32 cores. Adoption has not been timed at that size.
 
 An event takes about 64 bytes of the file, 1 to 2 µs of one thread on its shard, and 2 to 4 µs
 on the node that answers, which uses a quarter of its cores.
+
+## Topology changes
+
+One run each on a 32-core machine, with two sites, one shard, 10 million stored events, 100,000
+events/s and 50 queries/s:
+
+```sh
+tools/benchmarks/topology-changes.sh split --events 10000000 --event-rate 100000 --query-rate 50
+```
+
+| Change | Whole command | Copy |
+|---|---|---|
+| `replace` a central node | 7 s | 383 MB in 2.2 s |
+| `split-shard` | 26 s | 5.8 million rows per replica in 15 to 17 s |
+
+Reports are slower during a rebuild; the [`rebuild` scenario](../docs/scenarios.md) measures that.
+
+At the measured rate, a shard of 10 billion events takes about 4 hours to split.
+
+## Mirrors in simulation
+
+The longest time from acknowledgement until a batch is on every live replica, in simulated time with
+a 250 ms round trip (`MirroringTest`). That test has no CPU costs, and the simulation has no TCP.
+
+| Situation | Longest delay |
+|---|---|
+| Healthy, 1 or 4 shards | 0.7 s |
+| First write after an idle period | 1.5 s |
+| A site node paused or killed | 0.7 s |
+| The mirror paused or killed | 2.2 s |
+| Only the mirror cut off from the site | 5.3 s |
+| Replay on a link of 2 and 4 times the write rate | 2.0 s and 1.7 s |
+
+## The site log
+
+`SiteLogBenchmark DIRECTORY`, in the `benchmarks` module, runs three nodes in one process on one disk, without
+sockets, and appends 1,600 batches of 50 KB for each row. One run on a 32-core machine:
+
+| Case | Clients | MB/s | p50 ms | p99 ms | Maximum ms |
+|---|---|---|---|---|---|
+| One file, write and fsync, no log | 1 | 122 | 0.36 | 0.96 | 3.4 |
+| Log | 1 | 35 | 1.26 | 3.15 | 6.0 |
+| Log | 64 | 224 | 11.3 | 29.8 | 30.1 |
+| Log, one peer silent | 1 | 45 | 1.03 | 2.10 | 12.8 |
+| Log, one peer silent | 64 | 289 | 9.4 | 20.1 | 20.7 |
+
+## Reconciliation, statements and raw events
+
+These are single runs on 16 cores of a 32-core AMD EPYC machine whose other cores were also in use.
+
+```sh
+ADROLLUP_CENTRAL_JAVA_OPTS="-Xms3g -Xmx3g" bin/benchmark scenario reconcile --data-dir D \
+  --sites 2 --shards 1 --events 5000000 --event-rate 100000 --query-rate 200 --seconds 12
+```
+
+| Target | Result | |
+|---|---|---|
+| Reconciliation handles 5 times as many events per CPU second as ingest | 1.61 and 1.22 µs an event in two runs over 16M events: 4.3 and 5.7 times | **Borderline** |
+| It raises report p99 by at most 10% | 22.6 ms without a run and 27.1 ms during one, 20% more; p50 unchanged | **Missed** |
+| A month's statement for 3,000 advertisers takes under 3 s | 0.34 to 0.50 s for 6,798 rows, under load; 16 s if it must first reconcile everything | Met once reconciled |
+| A 20-million-row export runs in a 1 GB heap | Computed in 26 s; CSV 11 s, NDJSON 10 s, Parquet 26 s | Met |
+
+The CPU figure is that of all nodes during a `--full` run at rest, less their idle use over the same time. With
+the idle use it is 2.0 to 2.3 µs. The ratios take 6.9 µs for ingest, from a separate run at 1.5M events/s.
+The latencies were measured when reconciliation had a low priority. They are from two phases with a `--full` run (9,326 reports) between two without (4,800).
+
+The export is `benchmarks.export.ExportBenchmark --data-dir D`, on 8 cores and one shard started with
+`ADROLLUP_CENTRAL_JAVA_OPTS="-Xms512m -Xmx1g"`. It checks every CSV row and their order.
+
+On the scenario's 16M events, after a restart and without load:
+
+| Operation | Small input | Large input |
+|---|---|---|
+| A page of raw events | 100: 0.1 to 0.5 s | 10,000: 0.5 to 0.6 s |
+| One creative's 548 events, among an advertiser's 4.8M | | 0.4 to 0.7 s |
+| An `event_id` in a month | Among 2,600: 18 to 36 ms | Among 4.8M: 0.8 to 1.4 s; among all: 3.2 to 3.7 s |
+| A page of repeated ids | Among 2,600: 0.08 s | Among 4.8M: 6.5 s |
+| `adrollup correct void`, in a day of 11M | 744 events: 3.2 s | 254,791: 12.6 s |
+| `adrollup correct reprice`, across a month | 100 events: 1.4 s | 193,710: 13.5 s |
+
+A raw scan uses one thread per shard, so `query_timeout` limits a lookup to about 300M rows per shard. One node
+audited the logs at about 570,000 events/s; the rate of several is not measured.

@@ -86,7 +86,7 @@ coverage that claims a batch that was never folded. Each is found by the expecte
 
 ## In a cluster
 
-[Billing](../docs/billing.md#measurements) has the figures. The stages sum to about 1.15 µs, and a cluster measured
+[Billing](earlier-performance.md#reconciliation-statements-and-raw-events) has the figures. The stages sum to about 1.15 µs, and a cluster measured
 1.2 to 1.6 µs, with TLS, garbage collection and compilation.
 
 Report p99 rose by 20% although the threads have nice value 10 and cores were free. The cause is not

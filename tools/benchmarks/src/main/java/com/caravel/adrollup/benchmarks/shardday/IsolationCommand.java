@@ -24,7 +24,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** See "Expensive queries and cube builds" in docs/scenarios.md. */
+/** The {@code isolation} command; journal/fault-scenarios.md has its results. */
 @Command(
     name = "isolation",
     description =
