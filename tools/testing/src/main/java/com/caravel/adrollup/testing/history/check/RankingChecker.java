@@ -76,7 +76,7 @@ final class RankingChecker {
       case CPC_MICROS -> computeRatio(sums.cost(), sums.clicks());
       case CPM_MICROS -> 1000 * computeRatio(sums.cost(), sums.impressions());
       case CONVERSION_RATE -> computeRatio(sums.conversions(), sums.clicks());
-      case ROAS -> computeRatio(sums.revenue(), sums.cost());
+      case ROAS -> sums.cost() == 0 ? Double.NaN : sums.getApproximateRevenue() / sums.cost();
     };
   }
 

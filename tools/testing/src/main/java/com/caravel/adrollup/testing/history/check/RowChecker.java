@@ -267,6 +267,7 @@ final class RowChecker {
     boolean exact = eventCount == minCount || eventCount == maxCount;
     Sums expected = eventCount == minCount ? bounds.required : bounds.possible;
     if (decodedCount != eventCount
+        || row.revenueCarry() != 0
         || originalCost < bounds.required.cost()
         || originalCost > bounds.possible.cost()
         || (exact && !asOriginals.equals(expected))) {

@@ -4,6 +4,7 @@ import static com.caravel.adrollup.testing.history.check.Findings.Violation.EXCE
 import static com.caravel.adrollup.testing.history.check.Findings.Violation.MISSING_EVENTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.Grouping;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
@@ -13,6 +14,7 @@ import com.caravel.adrollup.testing.history.record.Query;
 import com.caravel.adrollup.testing.history.record.Response;
 import com.caravel.adrollup.testing.history.record.Variant;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,28 @@ class FurtherClientChecksTest extends HistoryTestBase {
     addRead(
         13, formatAnswer(Grouping.CREATIVE, 12, parseEvents(ORIGINAL)) + " ".repeat(21_000_000));
     assertThat(findViolations()).isEmpty();
+  }
+
+  @Test
+  void keepsRevenuesBeyond64BitsExact() {
+    BigInteger revenue = BigInteger.valueOf(Long.MAX_VALUE);
+    BigInteger triple = revenue.multiply(BigInteger.valueOf(3));
+    Sums sum = parseRevenue(revenue).plus(parseRevenue(revenue)).plus(parseRevenue(revenue));
+    assertThat(sum)
+        .isEqualTo(parseRevenue(triple))
+        .isNotEqualTo(parseRevenue(BigInteger.valueOf(triple.longValue())));
+    assertThat(sum.plus(parseRevenue(triple.negate()))).isEqualTo(Sums.ZERO);
+  }
+
+  private static Sums parseRevenue(BigInteger revenue) {
+    return Sums.parseRow(
+        Json.MAPPER
+            .createObjectNode()
+            .put("impressions", 0)
+            .put("clicks", 0)
+            .put("conversions", 0)
+            .put("cost_micros", 0)
+            .put("revenue_micros", revenue));
   }
 
   @Test

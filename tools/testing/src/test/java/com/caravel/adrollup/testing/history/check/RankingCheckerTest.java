@@ -20,7 +20,7 @@ class RankingCheckerTest {
   private static final List<String> KEYS =
       List.of("9 2026-01-01T00:00:00Z", "9 2026-01-01T01:00:00Z", "10 2026-01-01T00:00:00Z");
 
-  private static final Sums SUMS = new Sums(1, 0, 0, 0, 5, 0, 0);
+  private static final Sums SUMS = new Sums(1, 0, 0, 0, 5, 0, 0, 0);
 
   @ParameterizedTest
   @CsvSource({"0, 1, true", "1, 0, false", "2, 0, false", "0, 2, false", "1, 2, false"})
