@@ -31,6 +31,7 @@ final class JvmOptions {
 
   private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC\\b");
 
+  private static final String EARLY_COMPILATION_OPTION = "-XX:CompileThresholdScaling=0.1";
   private static final String VECTOR_MODULE_OPTION = "--add-modules=jdk.incubator.vector";
 
   // Ten times the defaults, so that C2 skips start-up code (journal/node-startup.md).
@@ -105,6 +106,8 @@ final class JvmOptions {
     List<String> options = new ArrayList<>();
     if (coreCount >= SERVER_CORE_COUNT) {
       options.add("-XX:ActiveProcessorCount=" + coreCount / 2);
+      // Code that runs once for each report would otherwise stay uncompiled for thousands of them.
+      options.add(EARLY_COMPILATION_OPTION);
       if (heapMib >= MIN_ZGC_HEAP_MIB && !COLLECTOR_OPTION.matcher(overrides).find()) {
         options.add("-XX:+UseZGC");
       }
@@ -138,7 +141,7 @@ final class JvmOptions {
     ConfigFiles.writeText(directivesFile, readResource(DIRECTIVES_FILE_NAME));
     int coreCount = Runtime.getRuntime().availableProcessors();
     return List.of(
-        "-XX:CompileThresholdScaling=0.1",
+        EARLY_COMPILATION_OPTION,
         "-XX:+UnlockDiagnosticVMOptions",
         "-XX:CompilerDirectivesFile=" + directivesFile,
         // A bounded young generation reuses memory that is already mapped.
