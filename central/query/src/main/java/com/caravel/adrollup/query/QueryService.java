@@ -9,6 +9,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.admission.FlowKeys;
+import com.caravel.adrollup.query.admission.NodeLoad;
 import com.caravel.adrollup.query.admission.QueryClass;
 import com.caravel.adrollup.query.admission.SessionAdmission;
 import com.caravel.adrollup.query.admission.SessionOptions;
@@ -214,6 +215,11 @@ public final class QueryService {
   /** While {@code check} is true, large complex queries read this node's replica on idle cores. */
   public void setRebuildCheck(BooleanSupplier check) {
     loop.execute(() -> admission.setRebuildCheck(check));
+  }
+
+  /** See {@link NodeLoad#hasBacklog}. Call it on the event loop. */
+  public boolean hasBacklog() {
+    return admission.getLoad().hasBacklog();
   }
 
   /** Pins this node's replica for one short task, or throws. Call it on the event loop. */

@@ -47,11 +47,11 @@ public final class ServingService {
     index = new SealIndex(environment, queries::pinSnapshot);
     catalog = new LayoutCatalog(environment);
     store = new TableStore(environment);
-    maintainer = new TableMaintainer(environment, catalog, store, storeBytes);
+    maintainer = new TableMaintainer(environment, catalog, store, storeBytes, queries::hasBacklog);
     recounter = new TableRecounter(environment, catalog, store, maintainer);
     router = new TableRouter(queries, catalog, store, index);
     queries.setRebuildCheck(maintainer::isBuildingSealedTable);
-    new SealExporter(environment, index).registerEndpoints();
+    new SealExporter(environment, index, queries::hasBacklog).registerEndpoints();
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * Admits a node's builds, verifications and copies, by their number and their heap, and runs their
@@ -19,11 +20,13 @@ import java.util.concurrent.atomic.AtomicLong;
  * each thread. Those that extend open days have a <i>lane</i> of their own, so that no backlog
  * delays them. In the other lane only one thread has normal priority, so a backlog neither slows
  * reports nor starves. Multi-day tables take long and only save time, so their lane has low
- * priority and half as many threads. Confined to the event loop.
+ * priority and half as many threads. While reports wait, each lane keeps only one thread and two
+ * jobs. Confined to the event loop.
  */
 final class BuildSlots {
   private static final int LANE_COUNT = 2;
   private static final int JOBS_PER_THREAD = 4;
+  private static final int YIELDING_JOB_COUNT = 2;
 
   /** The heap of a job apart from its dictionaries and large pages. */
   private static final long FIXED_BYTES = 2 << 20;
@@ -54,9 +57,15 @@ final class BuildSlots {
   /** The threads of all lanes, and their helpers. */
   private final AtomicInteger threadCount = new AtomicInteger();
 
+  private final BooleanSupplier hasQueryBacklog;
+
+  /** The value of {@link #hasQueryBacklog} when a task last started or ended, for the workers. */
+  private volatile boolean isYielding;
+
   private long usedBytes;
 
-  BuildSlots(EventLoop loop) {
+  BuildSlots(EventLoop loop, BooleanSupplier hasQueryBacklog) {
+    this.hasQueryBacklog = hasQueryBacklog;
     this.loop = loop;
     laneThreadCount = Math.max(1, loop.getParallelism(WorkerPool.TABLE_BUILD) / LANE_COUNT);
     int maxJobCount = JOBS_PER_THREAD * laneThreadCount;
@@ -97,7 +106,7 @@ final class BuildSlots {
    * Runs part of a job on a further thread if few are busy, and otherwise drops it. Thread-safe.
    */
   private void offerHelper(WorkerPool pool, Runnable task) {
-    if (threadCount.incrementAndGet() > laneThreadCount) {
+    if (threadCount.incrementAndGet() > laneThreadCount || isYielding) {
       threadCount.decrementAndGet();
       return;
     }
@@ -139,7 +148,10 @@ final class BuildSlots {
 
     /** Admits a job if there is room. The lane's first job is admitted whatever its size. */
     boolean tryAcquire(long heapBytes) {
-      if (jobCount > 0 && (jobCount == maxJobCount || usedBytes + heapBytes > maxBytes)) {
+      if (jobCount > 0
+          && (jobCount == maxJobCount
+              || (jobCount >= YIELDING_JOB_COUNT && hasQueryBacklog.getAsBoolean())
+              || usedBytes + heapBytes > maxBytes)) {
         return false;
       }
       jobCount++;
@@ -163,10 +175,10 @@ final class BuildSlots {
                           (_, _) -> {
                             runningTaskCount--;
                             isFirstThreadBusy &= !hasFirstThread;
-                            startNextTask();
+                            startNextTasks();
                           }));
       waitingTasks.add(turn);
-      startNextTask();
+      startNextTasks();
       return result;
     }
 
@@ -178,8 +190,9 @@ final class BuildSlots {
       return task -> offerHelper(extraPool, task);
     }
 
-    private void startNextTask() {
-      if (runningTaskCount < laneThreadCount && !waitingTasks.isEmpty()) {
+    private void startNextTasks() {
+      isYielding = hasQueryBacklog.getAsBoolean();
+      while (runningTaskCount < (isYielding ? 1 : laneThreadCount) && !waitingTasks.isEmpty()) {
         runningTaskCount++;
         threadCount.incrementAndGet();
         boolean hasFirstThread = !isFirstThreadBusy;

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -72,7 +73,8 @@ public final class TableMaintainer {
       NodeEnvironment environment,
       LayoutCatalog catalog,
       TableStore store,
-      LongSupplier storeBytes) {
+      LongSupplier storeBytes,
+      BooleanSupplier hasQueryBacklog) {
     this.environment = environment;
     this.catalog = catalog;
     this.store = store;
@@ -80,7 +82,7 @@ public final class TableMaintainer {
         new TableTransfer(environment, store, this::handleRejection, this::handleAnnouncement);
     scrubber = new TableScrubber(environment, store);
     diskGuard = new DiskGuard(environment, store, storeBytes);
-    slots = new BuildSlots(environment.loop());
+    slots = new BuildSlots(environment.loop(), hasQueryBacklog);
     assignments = new TableAssignments(environment, catalog, store);
     jobs = new TableJobs(environment, catalog, store, transfer, diskGuard, slots);
   }

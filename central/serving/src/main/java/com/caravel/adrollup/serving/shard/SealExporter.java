@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,9 +40,12 @@ public final class SealExporter {
   private final NodeEnvironment environment;
   private final SealIndex index;
   private final PageCache cache;
+  private final ExportQueue queue;
   private final int maxChunkRowCount;
 
-  public SealExporter(NodeEnvironment environment, SealIndex index) {
+  public SealExporter(
+      NodeEnvironment environment, SealIndex index, BooleanSupplier hasQueryBacklog) {
+    queue = new ExportQueue(hasQueryBacklog);
     this.environment = environment;
     this.index = index;
     cache = new PageCache(environment);
@@ -95,11 +99,15 @@ public final class SealExporter {
 
   private CompletableFuture<PageCache.Pages> readPages(ExportRequest request) {
     DigestMap sealDigests = index.getAdvertisers(request.selection().seal());
-    return index.readRows(
-        request.selection().seal(),
-        source ->
-            encodePages(
-                request, source, sealDigests.filterKeys(request.selection()::containsAdvertiser)));
+    return queue.runRead(
+        () ->
+            index.readRows(
+                request.selection().seal(),
+                source ->
+                    encodePages(
+                        request,
+                        source,
+                        sealDigests.filterKeys(request.selection()::containsAdvertiser))));
   }
 
   private PageCache.Pages encodePages(ExportRequest request, ScanSource source, DigestMap digests) {
