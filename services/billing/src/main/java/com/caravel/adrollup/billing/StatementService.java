@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -170,7 +171,8 @@ public final class StatementService {
             store.readPosition(chain.lastId()).union(store.readPosition(replacedId)));
     long openedMs = environment.clock().getMonotonicMs();
     List<BilledPeriod> periods = draft.listPeriods();
-    openVoids.checkApplied(view, range, advertiser -> listRanges(periods, advertiser));
+    List<OpenVoids.OpenVoid> checkedVoids =
+        openVoids.checkApplied(view, range, advertiser -> listRanges(periods, advertiser));
     PeriodQueries queries = new PeriodQueries(environment.threads(), view, savedTotals);
 
     // All periods are searched, because a void can cancel a copy in every sum.
@@ -188,6 +190,12 @@ public final class StatementService {
           repeatChecks.selectAcceptedCopies(index, chain.lastId(), chain.listPeriods(), List.of()));
     }
     StatementDraft.Amounts amounts = draft.computeAmounts(queries, environment::settings);
+    openVoids.checkNoneAdded(
+        checkedVoids,
+        range,
+        Stream.concat(amounts.rows().stream(), amounts.adjustments().stream())
+            .map(StatementRow::advertiser)
+            .collect(Collectors.toSet()));
     if (!inputs.acceptsRepeats()) {
       repeatGate.confirmAcceptedCopies(
           repeatChecks.selectAcceptedCopies(

@@ -46,23 +46,25 @@ record AuditCoordinator(
     Coverage batches = logs.getRetainedCoverage().intersection(selected);
     Coverage missing = selected.difference(batches);
     Coverage unreachable = logs.selectUnreachable(missing);
+    Coverage deleted = missing.difference(unreachable);
     Coverage summed =
         full || batches.isEmpty()
             ? Coverage.EMPTY
-            : auditSums(batches, progress.computeCoverage().union(missing.difference(unreachable)));
+            : auditSums(batches, progress.computeCoverage().union(deleted));
     Coverage unsummed = batches.difference(summed);
     boolean isRun = full || kind == AuditKind.INCREMENTAL;
     if (!isRun || !unsummed.isEmpty()) {
       // No statement should wait for the lookups of batches that it has not read.
       recordAudited(summed);
     }
-    if (kind == AuditKind.SUMS_ONLY) {
+    // Once a site deletes batches first, slow lookups would void the next sums too, without end.
+    if (kind == AuditKind.SUMS_ONLY || (kind == AuditKind.BACKGROUND && !deleted.isEmpty())) {
       return;
     }
     Coverage lookedUp = lookUpEvents(unsummed);
     reportUnaudited(unsummed.difference(lookedUp), "their audit failed");
     if (isRun) {
-      recordResults(summed.union(lookedUp), missing.difference(unreachable), unreachable);
+      recordResults(summed.union(lookedUp), deleted, unreachable);
     } else {
       recordAudited(lookedUp);
     }

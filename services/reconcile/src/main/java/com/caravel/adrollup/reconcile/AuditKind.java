@@ -4,7 +4,9 @@ package com.caravel.adrollup.reconcile;
 enum AuditKind {
   /** A statement waits. It leaves those batches to a run. */
   SUMS_ONLY,
-  /** Looks their events up. It leaves the deleted batches to a run, which reports them. */
+  /**
+   * Looks their events up, unless a site has deleted unaudited batches, which a run must report.
+   */
   BACKGROUND,
   /** Also records the batches that their sites have deleted. */
   INCREMENTAL,

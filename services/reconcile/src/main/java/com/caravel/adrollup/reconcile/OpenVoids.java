@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -234,8 +235,9 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
    * does each later query of view that reads such an event.
    *
    * @param rangesByAdvertiser gives the parts of range for which an advertiser is billed
+   * @return the voids that it has checked, for {@link #checkNoneAdded}
    */
-  public void checkApplied(
+  public List<OpenVoid> checkApplied(
       ReconciledView view, TimeRange range, LongFunction<List<TimeRange>> rangesByAdvertiser)
       throws IOException, InterruptedException {
     OpenVoidGate gate =
@@ -245,7 +247,8 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
             rangesByAdvertiser,
             environment.settings().get(RetentionSettings.RAW_FLOOR),
             getSchema());
-    for (OpenVoid openVoid : listVoids()) {
+    List<OpenVoid> openVoids = listVoids();
+    for (OpenVoid openVoid : openVoids) {
       gate.checkVoid(openVoid);
       view.addQueryCheck(
           (query, snapshots) -> {
@@ -253,6 +256,30 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
               gate.checkQuery(openVoid, query, snapshots::executeQuery);
             }
           });
+    }
+    return openVoids;
+  }
+
+  /**
+   * Throws {@code not_reconciled} if a void that is not in checked may select an event of range and
+   * of billedAdvertisers. That event can have arrived after the void, and before a query read it.
+   */
+  public void checkNoneAdded(List<OpenVoid> checked, TimeRange range, Set<Long> billedAdvertisers)
+      throws IOException, InterruptedException {
+    Set<OpenVoid> known = Set.copyOf(checked);
+    for (OpenVoid openVoid : listVoids()) {
+      if (known.contains(openVoid)) {
+        continue;
+      }
+      TimeRange selected = openVoid.parseRange();
+      Long advertiser = createCountQuery(openVoid.selection(), getSchema()).advertiser();
+      if (selected.fromMs() < range.toMs()
+          && range.fromMs() < selected.toMs()
+          && (advertiser == null || billedAdvertisers.contains(advertiser))) {
+        throw StatementGate.createError(
+            "the void with id=%s was opened while the statement read its events"
+                .formatted(openVoid.id()));
+      }
     }
   }
 

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -107,6 +108,27 @@ class ChangingPeriodTest {
 
     assertThatThrownBy(() -> view.executeQuery(query))
         .hasFieldOrPropertyWithValue("code", "unvoided_events");
+  }
+
+  @Test
+  @Order(2)
+  void refusesAmountsThatAVoidOpenedDuringTheReadsMaySelect() throws Exception {
+    long dayStartMs = BillingCluster.MARCH_MS + 20 * DAY_MS;
+    TimeRange day = new TimeRange(dayStartMs, dayStartMs + DAY_MS);
+    OpenVoids voids = cluster.nodes.getContext("central-1").getComponent(OpenVoids.class);
+    List<OpenVoids.OpenVoid> checked = voids.listVoids();
+    voids.checkNoneAdded(checked, day, Set.of(11L));
+
+    cluster.fetchJson(
+        "central-2",
+        "/v1/open-voids",
+        Map.of("advertiser", 11, "from", "2026-03-21", "to", "2026-03-22"));
+
+    assertThatThrownBy(() -> voids.checkNoneAdded(checked, day, Set.of(11L)))
+        .hasFieldOrPropertyWithValue("code", "not_reconciled");
+    voids.checkNoneAdded(checked, day, Set.of(12L));
+    voids.checkNoneAdded(checked, new TimeRange(dayStartMs - DAY_MS, dayStartMs), Set.of(11L));
+    voids.checkNoneAdded(voids.listVoids(), day, Set.of(11L));
   }
 
   @Test

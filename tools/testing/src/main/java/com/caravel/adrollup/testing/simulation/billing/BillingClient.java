@@ -66,6 +66,9 @@ final class BillingClient {
 
   private static final long COMPLETION_TIMEOUT_MS = 300_000;
 
+  private record Connection(
+      SimulatedNode node, BillingProcess process, CompletableFuture<?> response) {}
+
   final SimulationRun run;
   final BillingModel model;
 
@@ -74,6 +77,7 @@ final class BillingClient {
   private final RandomGenerator random;
   private final Map<SimulatedNode, BillingProcess> processesByNode = new HashMap<>();
   private final Set<String> confirmedIds = new LinkedHashSet<>();
+  private final List<Connection> connections = new ArrayList<>();
   private String lastFailure = "none";
 
   /** Creates the cluster and starts its nodes. */
@@ -204,7 +208,20 @@ final class BillingClient {
     if (process == null || !node.getMachine().isRunning()) {
       return CompletableFuture.failedFuture(new IOException("Connection refused"));
     }
-    return process.sendRequest(request).whenComplete((_, failure) -> checkFailure(failure));
+    CompletableFuture<T> response = process.sendRequest(request);
+    connections.add(new Connection(node, process, response));
+    return response.whenComplete((_, failure) -> checkFailure(failure));
+  }
+
+  /** A process that ends completes no request, whereas its client's connection is reset. */
+  private void resetClosedConnections() {
+    connections.removeIf(connection -> connection.response().isDone());
+    for (Connection connection : List.copyOf(connections)) {
+      if (!connection.node().getMachine().isRunning()
+          || !connection.process().equals(processesByNode.get(connection.node()))) {
+        connection.response().completeExceptionally(new IOException("Connection reset"));
+      }
+    }
   }
 
   private void checkFailure(@Nullable Throwable failure) {
@@ -256,6 +273,7 @@ final class BillingClient {
   }
 
   void runTick() {
+    resetClosedConnections();
     run.getIngestClient().retryEvents();
     simulation.runFor(TICK_MS);
   }

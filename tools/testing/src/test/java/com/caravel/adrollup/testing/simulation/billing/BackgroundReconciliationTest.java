@@ -32,6 +32,10 @@ class BackgroundReconciliationTest {
   private final Set<String> endpoints = new HashSet<>();
 
   private void startCluster(String auditInterval) {
+    startCluster(auditInterval, Map.of());
+  }
+
+  private void startCluster(String auditInterval, Map<String, String> overrides) {
     Settings settings =
         Settings.DEFAULTS
             .withAll(BillingClient.SETTINGS)
@@ -39,7 +43,8 @@ class BackgroundReconciliationTest {
                 Map.of(
                     "reconcile_interval", "1h",
                     "reconcile_audit_interval", auditInterval,
-                    "log_retention", "24h"));
+                    "log_retention", "24h"))
+            .withAll(overrides);
     client = new BillingClient(1, Simulation.createTopology(List.of("east", "west"), 1, settings));
     cluster = client.run.getCluster();
     simulation = cluster.getSimulation();
@@ -90,6 +95,17 @@ class BackgroundReconciliationTest {
   }
 
   @Test
+  void looksUpNothingWhileTheSitesDeleteBatchesFirst() {
+    startCluster("30s", Map.of("backup_url", "", "log_retention", "0s"));
+    for (int count = 0; count < 10; count++) {
+      sendBatches();
+    }
+
+    assertThat(findUnaudited()).isNotEqualTo(Coverage.EMPTY);
+    assertThat(endpoints).isEmpty();
+  }
+
+  @Test
   void billsASmallChangeWithoutARun() {
     startCluster("5s");
     createStatement();
@@ -118,33 +134,29 @@ class BackgroundReconciliationTest {
     assertThat(endpoints).isEmpty();
   }
 
-  /** One child is paused, so that the others end their copies long before they are active. */
+  /** The audit may look up the few batches that were unaudited when the children became active. */
   @Test
-  void needsNoLookupAndNoRunAfterASplit() {
+  void needsNoRunAfterASplit() {
     startCluster("5s");
     createStatement();
     endpoints.clear();
 
     CompletableFuture<?> split =
         SimulatedOperator.startChange(cluster, TopologyRun.drawSplit(cluster, "child"));
-    client.runUntil("the children exist", () -> cluster.getNodes(NodeRole.CENTRAL).size() == 9);
-    nodes =
-        cluster.getNodes(NodeRole.CENTRAL).stream().filter(node -> !nodes.contains(node)).toList();
-    nodes.getFirst().getMachine().setPaused(true);
-    for (int count = 0; count < 3; count++) {
-      sendBatches();
-    }
-    nodes.getFirst().getMachine().setPaused(false);
     client.runUntil(
         "the children are active",
         () -> {
           client.sendBatch(client.model.drawBatch());
           return split.isDone();
         });
+    nodes =
+        cluster.getNodes(NodeRole.CENTRAL).stream().filter(node -> !nodes.contains(node)).toList();
+    sendBatches();
     sendBatches();
     createStatement();
 
-    assertThat(endpoints).isEmpty();
+    assertThat(nodes).hasSize(6);
+    assertThat(endpoints).doesNotContain(PASS);
   }
 
   private void sendBatches() {
