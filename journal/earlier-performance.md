@@ -296,3 +296,28 @@ On the scenario's 16M events, after a restart and without load:
 
 A raw scan uses one thread per shard, so `query_timeout` limits a lookup to about 300M rows per shard. One node
 audited the logs at about 570,000 events/s; the rate of several is not measured.
+
+## Parsing
+
+Thread CPU time to parse, validate and encode one event, on a shared 2-core EPYC machine, from
+`com.caravel.adrollup.benchmarks.ingest.IngestPathBenchmark FILE EVENTS_PER_REQUEST`:
+
+| Format | 2,000 events a request | 1 event a request |
+|---|---|---|
+| NDJSON, 429 bytes | 1.1 µs | 3.6 µs |
+| JSON array | 0.9 µs | 3.2 µs |
+| CSV, 231 bytes | 2.4 µs | 25 µs |
+| Columnar batch, 90 bytes | 0.5 µs | Not measured |
+
+## The Java client
+
+From `com.caravel.adrollup.benchmarks.ingest.ProducerBenchmark` on shared EPYC machines. CPU times are for compiled code
+that sends to a local site without TLS ([conditions](columnar-ingest.md#larger-batches)):
+
+| Measure | Result |
+|---|---|
+| CPU per event in the calling thread | 1.0 to 1.1 µs |
+| CPU per event in all client threads | 1.3 to 1.5 µs |
+| Longest time to a result with one site node paused, at 2,000 events/s | 338 ms |
+
+On three busy cores, the client of 0.4.0 took over twice that, and so did that of 0.3.0. In two alternating runs each, the medians of the last five passes were 3.4 and 4.3 µs for 0.3.0, and 4.2 and 4.4 µs for 0.4.0.
