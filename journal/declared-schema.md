@@ -38,7 +38,7 @@ A third of wide parsing interns values in the batch's 32 dictionaries, and a fif
 
 ### Ingest
 
-CPU µs per event of `benchmark steady`, in periods of 12 s. The manual's figures are those of the last two.
+CPU µs per event of `benchmark steady` at 15,000 events/s, in periods of 12 s. [Later work](wide-ingest-cost.md) has the profile and newer figures.
 
 | Period | 3 | 4 | 5 | 6 | All four |
 |---|---|---|---|---|---|

@@ -46,3 +46,37 @@ About 8.5 of it is in the kernel, with 3.3 in `fdatasync`. Fewer syncs would mea
 | Tuple codes that last for a whole stream | Not built. Decoding and the dictionary take 0.75 µs on three replicas. The gain is estimated at 0.3 µs with one shard and 1.5 with 16, and frames would depend on earlier ones. |
 
 **Wrong guess.** Narrow rows and fewer allocations were expected to give most of the gain. The collector takes only 0.4 to 0.5 µs, and the layout by column did not make folds cheaper. Narrow rows were not built.
+
+## A profile with the kernel
+
+async-profiler sampled all six nodes for 120 s of `bin/benchmark steady --set store_cutoff_period=0s`, after 80 s of warm-up, on four cores of a busy machine. The kernel's accounting gave 9.6 µs. The rooflines are estimates.
+
+| Stage | CPU µs per event | Of it in the kernel | Roofline | Largest parts |
+|---|---|---|---|---|
+| Site: parsing and encoding | 1.36 | 0.04 | 0.14 | Tokenizing 0.40, tuple dictionaries 0.31, LZ4 0.12, the check by decoding 0.08 |
+| Site: network | 0.83 | 0.33 | 0.08 | Loop tasks 0.19, sending 0.15, sleeping 0.10, encryption 0.03 |
+| Site: disk | 0.52 | 0.37 | 0.12 | `fdatasync` 0.21, writes 0.10 |
+| Site: HTTP | 0.34 | 0.15 | 0.10 | Receiving 0.08, the copy to blocks 0.04 |
+| Site: sums for the audit, scrub, loop | 0.29 | 0.05 | 0.04 | Decoding 0.09, hashing 0.08 |
+| Folds | 1.28 | 0.10 | 0.20 | Dictionary 0.39, rows and filters 0.29, decoding 0.23, insertion 0.18, lookups 0.09 |
+| Flushes | 0.68 | 0.08 | 0.19 | Encoding 0.11, sorting 0.09 |
+| Merges | 0.47 | 0.06 | 0 | Reading 0.13, encoding 0.10 |
+| Cubes | 1.36 | 0.08 | 0.35 | Hash probes 0.27, copies of rows 0.12, translations 0.08 |
+| Recounts | 0.83 | 0.03 | 0.22 | Raw rows 0.51, which a merge makes it read again; cubes 0.29 |
+| Central loops, network and timers | 1.40 | 0.46 | 0.12 | About 33 ms a second on each node at any rate; no part above 0.1 |
+| Central collector | 0.24 | 0.02 | | |
+
+No method takes over 2% by itself. The stages that handle rows are 3 to 10 times their rooflines, and the machine explains a part: one parser in a loop took from 706 to 1,160 ns within an hour, depending on the other
+hardware threads, and 10 to 20% more with 30 ms of sleep between requests. To reach 4 µs, whole stages would have to go, such as two of the three merges, cube builds and their recounts, which needs a leader for each shard.
+
+Serving tables of open days add about 3.3 µs on one shard: 13.6 in all, in a run that includes their first builds. At production's density, `lifetime --event-rate 29000 --duration 10m --idle 4d` took 3.15 µs on each replica:
+folds and flushes 0.72, merges and cubes 1.13, sealing 0.89, recounts 0.21, and the rest 0.19. Its profile is as flat.
+The two runs add up to about 18 µs for an event's whole life, against a target of 12. That sum is a model: it counts the seal's write on all three replicas, and omits the tables of sealed days.
+
+| Further option | Result, with the versions side by side |
+|---|---|
+| [The flush gathers its rows by column](options/gather-by-column.patch) | 39 instead of 26 ns per row. At full size that copy takes 13 to 18% of the fold threads' samples, which a memtable of that size on this machine did not reproduce. |
+| [Cubes probe their hash table without branches](options/branch-free-cube-probes.patch) | Merges and cubes took 374 instead of 357 ns. |
+| Heap regions of 8 MB, so that fewer large arrays start a marking cycle; compact object headers | 2.33 µs against 2.35 on a peer. The replica with both was the mirror, and its other threads cost the same as theirs. |
+| `-XX:-TieredCompilation` on a site node | 1.37 against 1.24 µs |
+| Looking up the raw text of the two small groups | Not built. The client group's fields are not adjacent in the workload's lines, so only two fields would be skipped. |

@@ -57,3 +57,29 @@ The targets are 7 µs and 1.3 µs. A request of 300 events needs two messages, t
 sharing them between requests, at the price of latency, or the deferred copy, can remove that.
 
 A token with the backfill scope adds two fsyncs of the audit log to each request. The full-size runs sent all events with one, which explains their sites' `ForkJoinPool` threads.
+
+## Repeated bodies
+
+The JSON bodies of a stream's requests and confirmations never change, so their bytes and values are cached (`RepeatedBody`). The same change replaced streams by loops in the code that runs for each batch.
+One node of a group ran the old code and two the new, with requests of 300 events at 29,000 events/s. Without the audit's threads they took 4.01, 3.82 and 3.74 µs an event, a gain of 6%. In a profile, the bodies had been about half of that.
+
+The target of 7 µs is still **missed**, at 12 to 14. This profile is from before the change, in µs per event:
+
+| Threads | Total | Kernel | Largest parts |
+|---|---|---|---|
+| Network | 4.1 | 1.2 | Loop tasks 1.3, TLS 0.7, sleeping 0.6, sending 0.5 |
+| Disk | 3.3 | 2.2 | `fdatasync` 1.6, writes 0.5, loop tasks 0.5 |
+| Parser | 2.2 | 0.2 | Parsing and encoding 1.4, the append 0.5 |
+| HTTP | 1.8 | 0.5 | The start of the request 0.6, the response 0.4 |
+
+The kernel, the parser and TLS alone take 6.2. Other ways to write the log were timed in turn on one thread, on ext4 without a journal, in CPU µs for each write and sync:
+
+| | 1 KB | 19 KB | 280 KB |
+|---|---|---|---|
+| Append (kept) | 181 | 241 | 389 |
+| After `fallocate` | 162 | 186 | 350 |
+| Zero-filled 1 MB ahead | 195 | 187 | 364 |
+| Direct I/O | 218 | 199 | 238 |
+| Direct I/O, zero-filled ahead | 147 | 136 | 251 |
+
+The best would save 1 µs an event, and send every fetch and audit to the disk instead of the page cache. Preallocation would save up to 0.5. Neither was built.
