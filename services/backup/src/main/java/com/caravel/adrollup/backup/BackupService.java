@@ -30,6 +30,8 @@ import org.slf4j.LoggerFactory;
 public final class BackupService implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupService.class);
   private static final long CHANGE_POLL_INTERVAL_MS = 2_000;
+  private static final int MAX_CONFLICT_COUNT = 8;
+  private static final long MAX_CONFLICT_DELAY_MS = 500;
 
   private final NodeEnvironment environment;
   private final ObjectStorage.Factory storageFactory;
@@ -51,6 +53,9 @@ public final class BackupService implements AutoCloseable {
   private volatile @Nullable String error;
   private volatile @Nullable String requestError;
   private volatile long completedRequest;
+
+  /** The rounds of the present request that a concurrent backup has ended. */
+  private int conflictCount;
 
   public BackupService(
       NodeEnvironment environment,
@@ -155,11 +160,22 @@ public final class BackupService implements AutoCloseable {
       }
       error = null;
     } catch (IOException | RuntimeException e) {
+      if (requested
+          && e instanceof ConcurrentBackupException
+          && ++conflictCount <= MAX_CONFLICT_COUNT) {
+        environment.threads().sleep(environment.random().nextLong(MAX_CONFLICT_DELAY_MS));
+        wakeup.sendSignal();
+        return;
+      }
       restorable = BackupState.NONE;
-      error = e.getClass() == IOException.class ? String.valueOf(e.getMessage()) : e.toString();
+      error =
+          e.getClass() == IOException.class || e instanceof ConcurrentBackupException
+              ? String.valueOf(e.getMessage())
+              : e.toString();
       LOGGER.warn("The backup of shard={} failed, and will be repeated: {}", shard.id(), error);
     }
     if (requested) {
+      conflictCount = 0;
       requestError = error;
       completedRequest = request;
     }

@@ -90,8 +90,7 @@ record ManifestCommitter(
         .ifPresent(others::add);
     for (BackupManifest other : others) {
       if (other.id().sequence() >= id.sequence()) {
-        throw new IOException(
-            "backup=%s conflicts with the concurrent backup=%s".formatted(id, other.id()));
+        throw new ConcurrentBackupException(id, other.id());
       }
       checkCoverage(manifest.coverage(), other);
     }
