@@ -23,4 +23,4 @@ Large hash tables also competed with those groups, and a scan that got no memory
 ## Checked
 
 `SharedScanTest` runs a search while another query holds the whole quota, and `LargeResultTest` has reports that must wait. The repetition of one scan has no test of its own.
-The refusals were not reproduced on a cluster. The next run on 66 machines had none in its first three phases, but neither had those phases before.
+The refusals were not reproduced on a local cluster. The next run on 66 machines had none in 84,000 reports of the mix, against 6 in 171,000 before. It was shorter, and lacked the phase of high ingest, which had half of them.

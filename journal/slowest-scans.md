@@ -21,7 +21,7 @@ The host's speed changed by a third within minutes, so two builds ran at the sam
 | A window is as wide as the slot's own groups allow, and halves if it lacks memory or is displaced. It keeps its groups' hashes. | An exchange's ranges suit its largest source, so a slot of mean size scanned four times too often. | For 4.7M groups in 150 ranges, 7 scans instead of 28. Two such slots on one node took 26 instead of 56, and 8.5 CPU s instead of 14.0. |
 | Holders count distinct values in place | All groups passed through the coordinator, one range after another. | One scan of each slot, in `GroupExchangeTest`. Not timed. |
 
-On 66 machines at 500 reports/s, the p99 was then 1.2 s instead of 1.6 in the same phase. That run had another seed, multi-day tables and daily rollups, and lacked the change to windows, so it does not show these changes' share.
+On 66 machines at 500 reports/s, the p99 was then 1.2 and 0.9 s in the two phases that had 1.6 and 3.9. That run had another seed, multi-day tables and daily rollups, and lacked the change to windows, so it does not show these changes' share.
 Its two slowest reports, of 8 and 9 s, grouped by hour, creative and more, without publisher or placement. They led to that change.
 
 ## What did not pay
@@ -47,7 +47,7 @@ Partitioning their rows by radix would save an estimated 15%, and was not built.
 
 | Target | Obstacle |
 |---|---|
-| Ad hoc p99 | The largest publisher's partition runs on one node. Ten days of it at that run's density take 0.2 to 0.9 CPU s for the slowest reports. A slot with over a million groups still scans once for each million in an exchange on all nodes. |
+| Ad hoc p99 under 1 s at production's density | The largest publisher's partition runs on one node. Ten days of it at that run's density take 0.2 to 0.9 CPU s for the slowest reports. A slot with over a million groups still scans once for each million in an exchange on all nodes. |
 | A dashboard by a declared dimension at twice a built-in one's cost | It is 3.6 times in the mean (5.95 against 1.66 ms) and 1.5 at the median, on 4 days of a million events. The slowest group by one of 2,000 to 5,000 values and by a second dimension or the hour. The budget has no room for rollups that large, so they read the base: 376,000 rows in the mean against 83,000. A row costs no more. |
 | Built-in reports at 1.2 times with the wide schema | Dashboards take 1.24 times (1.46 against 1.18 ms, in separate runs), because 10 event types make 2.8 times the entries. A group with only declared types is a row of the report, so none can be skipped. |
 | Independent dimensions at 1.5 times | Unchanged: keys hardly repeat, so few rollups are smaller than the base. |
