@@ -2,14 +2,14 @@
 
 **Problem.** The [wide data set](../docs/schema.md#cost) should cost at most twice the built-in one's CPU time. It cost 2.9 to 3.9 times, and one period of 12 s took 108 µs an event.
 
-**The cause was the end of a dictionary generation.** With a 1.5 GB heap, the URLs fill one about every 20 s at 30,000 events/s. These are CPU µs per event over all copies, from async-profiler with the kernel,
+**The cause was the end of a dictionary generation.** With a 1.5 GB heap, the URLs fill at least one in every period of 30 s at 30,000 events/s. These are CPU µs per event over all copies, from async-profiler with the kernel,
 in two runs of `bin/benchmark steady --wide-schema --event-rate 30000` on four cores of a busy machine. The runs were consecutive, so a part of each difference is noise: the unchanged network threads took 18% less.
 
 | Stage | Before | After | Depends on the number of generations |
 |---|---|---|---|
 | Site: parsing and encoding | 5.5 | 4.0 | |
 | Site: the rest | 5.2 | 4.3 | |
-| Conversion of full dictionaries | 11 | 6.5 | Yes |
+| Conversion of full dictionaries | 10.8 | 6.7 | Yes |
 | Recount | 9.1 | 3.4 | Yes |
 | Lookups and additions in the dictionary | 5.3 | 3.9 | In part |
 | Cubes, mostly of the 27 declared dimensions | 4.5 | 3.1 | |
@@ -63,7 +63,7 @@ The benchmark's scans cause that, and with this heap the blocks' first values do
 **The target is missed.** With all changes, `steady --event-rate 29000 --period 40s` and 2 GB heaps took 44.8 µs an event for wide data and 14.4 for built-in data, which is **3.1 times** as much. The runs were consecutive,
 at load averages above 60, and the wide periods ranged from 40 to 50 µs. The earlier ratio of 3.9 was at 15,000 events/s, where a node's fixed costs lower it, so the two are not comparable.
 
-An event has 2.8 times the bytes as text, 3.3 times in the log, and 32 dictionary lookups instead of 4 at the site and on each replica. So each stage that handles rows costs about three times as much, and only the
-fixed costs of a node bring the ratio down. A new URL also takes about 4 µs on each replica, to add, log and convert it. A larger heap defers the conversion until midnight, and converts a repeated URL once.
+An event has 2.8 times the bytes as text, 3.3 times in the log, and 32 dictionary lookups instead of 4 at the site and on each replica. So each stage that handles rows costs three to four times as much, and only the
+fixed costs of a node bring the ratio down. Adding, logging and converting new tuples, most of them URLs, also takes about 3.5 µs an event on each replica. A larger heap defers the conversion until midnight, and converts a repeated URL once.
 
 The largest remaining stage is the declared cubes, which read the section and probe a hash table once for each dimension. Sorting a section once and indexing arrays by value would save an estimated 2 µs. It was not built.
