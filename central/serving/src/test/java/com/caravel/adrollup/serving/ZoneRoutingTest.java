@@ -1,5 +1,6 @@
 package com.caravel.adrollup.serving;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.Json;
@@ -10,8 +11,11 @@ import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.query.result.ReportStats;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -63,13 +67,16 @@ class ZoneRoutingTest {
 
   @Test
   void dashboardsStayInTheirZoneUnlessTheyReadPartitions() {
-    long baseMs = measureSlowestMs(ZONES, "campaign");
+    measureSlowestMs(ZONES, "campaign");
     long partitionBaseMs = measureSlowestMs(ZONES, "publisher");
     separateZones();
 
-    assertThat(measureSlowestMs(ZONES, "campaign")).isLessThan(baseMs + ROUND_TRIP_MS / 2);
+    for (String zone : ZONES) {
+      assertThat(listCalledZones(zone, "campaign")).containsExactly(zone);
+    }
     assertThat(measureSlowestMs(ZONES, "publisher"))
         .isLessThanOrEqualTo(partitionBaseMs + 2 * ROUND_TRIP_MS);
+    assertThat(listCalledZones("x", "publisher")).hasSizeGreaterThan(1);
   }
 
   @Test
@@ -96,6 +103,25 @@ class ZoneRoutingTest {
         }
       }
     }
+  }
+
+  /** Returns the zones whose nodes read shards or tables for the reports of {@code zone}. */
+  private Set<String> listCalledZones(String zone, String key) {
+    Set<String> calledZones = new HashSet<>();
+    cluster
+        .simulation
+        .getNetwork()
+        .setListener(
+            (receiverName, request, _) -> {
+              String text = ISO_8859_1.decode(request.duplicate()).toString();
+              if (Stream.of("query.call", "serving.scan", "serving.look_up")
+                  .anyMatch(text::contains)) {
+                calledZones.add(TOPOLOGY.getNode(receiverName).zone());
+              }
+            });
+    measureSlowestMs(List.of(zone), key);
+    cluster.simulation.getNetwork().setListener((_, _, _) -> {});
+    return calledZones;
   }
 
   /** Returns the longest duration of a report of each advertiser on each node of {@code zones}. */
