@@ -41,6 +41,7 @@ final class ReconcileProtocol {
    *
    * @param recountable whether a {@link SnapshotRecount} may verify the rest of the ranges
    * @param unverifiedRowCount the raw rows that such a recount would read
+   * @param digest the sum of the digests of the hours in the ranges
    * @param expiredDaysVerified whether the long-term rollups in the ranges equal those of a peer
    * @param repairToken changes when the replica restarts, or reconciliation repairs its rows
    */
@@ -48,6 +49,7 @@ final class ReconcileProtocol {
       boolean verified,
       boolean recountable,
       long unverifiedRowCount,
+      long digest,
       boolean expiredDaysVerified,
       long repairToken,
       Coverage sourceBatches,

@@ -28,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +50,7 @@ final class ReplicaReconciler implements AutoCloseable {
 
   private final ExecutorService recountExecutor;
 
-  private final AtomicLong repairToken;
+  private final RepairToken repairToken;
   private final FoldSumHistory foldSums = new FoldSumHistory();
   private long summedRepairCount;
   private volatile VerifiedContents verified;
@@ -75,7 +74,7 @@ final class ReplicaReconciler implements AutoCloseable {
     ThreadFactory threads = Reconciler.createThreadFactory(environment.threads());
     lookupExecutor = Executors.newSingleThreadExecutor(threads);
     recountExecutor = Executors.newSingleThreadExecutor(threads);
-    repairToken = new AtomicLong(environment.random().nextLong());
+    repairToken = new RepairToken(environment.random().nextLong());
     passes = new TaskQueue(environment.loop());
     audits = new TaskQueue(environment.loop());
     verified = VerifiedContents.read(environment.disk());
@@ -260,6 +259,7 @@ final class ReplicaReconciler implements AutoCloseable {
   }
 
   private CompletableFuture<Message<Long>> foldMissingRows(EventBatch batch) {
+    repairToken.startFold();
     return SnapshotOperation.runTask(
             environment.loop(),
             lookupExecutor,
@@ -271,13 +271,15 @@ final class ReplicaReconciler implements AutoCloseable {
                             environment.loop(),
                             () ->
                                 replica.getStore().fold(List.of(batch), Coverage.EMPTY, Map.of()))))
+        .whenComplete(
+            (result, failure) ->
+                repairToken.finishFold(failure != null || RepairRecords.hasAddedRows(result)))
         .thenCompose(
             result -> {
               Message<Long> missingCount = Message.of(result.addedCount() + result.replacedCount());
               if (!RepairRecords.hasAddedRows(result)) {
                 return CompletableFuture.completedFuture(missingCount);
               }
-              repairToken.incrementAndGet();
               // No coverage names repaired rows, so no replay would restore them after a crash.
               return replica.getStore().flush().thenApply(_ -> missingCount);
             });
@@ -296,7 +298,7 @@ final class ReplicaReconciler implements AutoCloseable {
         environment.loop(),
         lookupExecutor,
         () -> {
-          repairToken.incrementAndGet();
+          repairToken.recordChange();
           repairs.addRepairs(dayStartsMs);
           return true;
         });
@@ -355,8 +357,12 @@ final class ReplicaReconciler implements AutoCloseable {
             .flatMap(range -> contents.listUnverifiedHours(snapshot, range).stream())
             .mapToLong(HourDigest::rowCount)
             .sum(),
+        ranges.stream()
+            .flatMap(range -> Hours.listHours(snapshot, range).stream())
+            .mapToLong(HourDigest::digest)
+            .sum(),
         ranges.stream().allMatch(replica.getExpiredDayVerifier()::isVerified),
-        repairToken.get(),
+        repairToken.readValue(),
         contents.getSourceBatches(snapshot),
         snapshot.getCoverage(),
         new SnapshotWatermarks(environment.clock().getWallTimeMs(), snapshot.getWatermarksMs()));

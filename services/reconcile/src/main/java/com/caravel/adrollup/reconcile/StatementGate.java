@@ -118,6 +118,10 @@ public final class StatementGate {
     Map<String, ReconcileProtocol.CheckResponse> responsesByNode =
         pollReplicas(topology, List.of(span));
     checkBilledBatches(topology, billed, cutOffGroups, responsesByNode);
+    // A replica that lacks new rows has no changed hour, so it still counts as verified.
+    boolean haveEqualRows =
+        topology.getActiveShards().stream()
+            .allMatch(shard -> haveEqualDigests(shard, responsesByNode));
     List<String> unverifiedNodes =
         responsesByNode.entrySet().stream()
             .filter(entry -> !entry.getValue().verified())
@@ -147,7 +151,7 @@ public final class StatementGate {
             watermarks.watermarkMsByGroup(),
             responsesByNode);
     return new ReconciledView(
-        responses.stream().allMatch(ReconcileProtocol.CheckResponse::verified)
+        haveEqualRows && responses.stream().allMatch(ReconcileProtocol.CheckResponse::verified)
             ? createVerifiedReader(scope)
             : new RecountingReader(
                 this,
@@ -212,6 +216,16 @@ public final class StatementGate {
     }
     responsesByNode.values().removeIf(condition.negate());
     return true;
+  }
+
+  private static boolean haveEqualDigests(
+      Shard shard, Map<String, ReconcileProtocol.CheckResponse> responsesByNode) {
+    return shard.replicas().stream()
+            .flatMap(name -> Stream.ofNullable(responsesByNode.get(name)))
+            .mapToLong(ReconcileProtocol.CheckResponse::digest)
+            .distinct()
+            .count()
+        <= 1;
   }
 
   private static boolean hasQuorum(

@@ -6,7 +6,9 @@ import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.reconcile.ReconcileSettings;
+import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
+import com.caravel.adrollup.store.ShardStore;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -48,6 +50,29 @@ class ContinuousAuditTest {
       assertThat(countBilledClicks(cluster, 0)).isEqualTo(1);
       skipNextBatch(cluster, List.of("central-1"));
       sendEvent(cluster, 1);
+
+      assertThat(countBilledClicks(cluster, 1)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void billsARowThatAReplicaSkippedBeforeItMissedARun(@TempDir Path root) throws Exception {
+    try (BillingCluster cluster = new BillingCluster(root)) {
+      sendEvent(cluster, 0);
+      skipNextBatch(cluster, List.of("central-1"));
+      sendEvent(cluster, 1);
+      cluster.callStore("central-1", ShardStore::flush);
+      cluster.nodes.stopNode("central-1");
+      cluster.fetchJson("central-2", "/v1/reconciliation", Map.of());
+      TestCluster.waitUntil(
+          () ->
+              cluster
+                  .fetchJson("central-2", "/v1/reconciliation", null)
+                  .at("/runs/0/finished_at")
+                  .isTextual());
+      cluster.nodes.startNode("central-1", Features.ALL);
+      TestCluster.waitUntil(
+          () -> cluster.nodes.getContext("central-1").collectNotReadyReasons().isEmpty());
 
       assertThat(countBilledClicks(cluster, 1)).isEqualTo(1);
     }
