@@ -96,7 +96,30 @@ class OldDayTablesTest {
   }
 
   @Test
-  void tablesAnswerAnArchivedDayWithoutTheArchive() throws IOException {
+  void aLostTableWhoseSealIsGoneIsNotPending() throws IOException {
+    cluster.waitForTables();
+    // Each replica ends with another seal, so the day keeps its first layout.
+    for (String nodeName : FIRST_SHARD) {
+      cluster.foldEvents(
+          IntStream.range(0, 20)
+              .mapToObj(index -> Event.builder(nodeName + "-" + index, DAY_START_MS, EventType.CLICK, ADVERTISER).build())
+              .toList());
+      cluster.sealDay(DAY_START_MS, nodeName::equals);
+    }
+    for (String nodeName : cluster.listRunningNodes()) {
+      for (String path : cluster.listTableFiles(nodeName)) {
+        cluster.simulation.getMachine(nodeName).getDisk().loseFile(path);
+      }
+    }
+
+    cluster.simulation.runFor(60 * ServingCluster.ROUND_MS);
+
+    assertThat(cluster.sumStatuses(ServingStatus::tableCount)).isZero();
+    assertThat(cluster.sumStatuses(ServingStatus::pendingCount)).isZero();
+    assertThat(ServingCluster.countServingRows(cluster.checkRequest("central-1", createRequest()))).isZero();
+  }
+
+  @Test void tablesAnswerAnArchivedDayWithoutTheArchive() throws IOException {
     archiveDay();
     cluster.archive.setReachable(false);
     String holder = cluster.listHoldersByFile().values().iterator().next().getFirst();

@@ -110,19 +110,18 @@ public final class TableMaintainer {
     }
   }
 
-  /**
-   * Returns the number of tables that this node has yet to build, copy or verify. No report needs a
-   * multi-day table, so one that has failed, or that awaits another node, does not count.
-   */
+  /** Returns the number of tables that this node has yet to build, copy or verify, and can. */
   public int countPendingTables() {
-    return (int)
-        assignments.listPendingAssignments().stream()
-            .filter(
-                pending ->
-                    !pending.key.isMultiDay()
-                        || (pending.getFailureCount() == 0
-                            && !pending.isMetBy(store.findUnverified(pending.key))))
-            .count();
+    return (int) assignments.listPendingAssignments().stream().filter(this::isExpected).count();
+  }
+
+  /**
+   * No report needs a multi-day table, and a table whose seals are gone can only be copied. Such a
+   * table does not count once it has failed, or while it awaits another node's verification.
+   */
+  private boolean isExpected(Assignment pending) {
+    return !(pending.key.isMultiDay() || catalog.lacksSeals(pending.key))
+        || (pending.getFailureCount() == 0 && !pending.isMetBy(store.findUnverified(pending.key)));
   }
 
   /** Returns the number of tables that this process has built. */
