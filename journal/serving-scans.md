@@ -72,7 +72,7 @@ Three queries are left out, because the benchmark then lost the time of a thread
 | 8 days; 16 | 20.9 | 3.7M; 45 | 0.35M; 4.3 | 0.66 |
 
 **Spans alone do not pay:** the mix gains 8%, dashboards lose a quarter, and every day needs another build. A larger budget gains 17% for half as many bytes again, and daily rollups give dashboards more for none.
-**Together they gain a third, so they are not refuted, and neither is built.** Spans need tables that a correction of one day does not invalidate, and the budget needs the space of the shards' cubes.
+**Together they gain a third, so they are not refuted.** They were [built later](serving-spans.md), and gained less. Spans need tables that a correction of one day does not invalidate, and the budget needs the space of the shards' cubes.
 The slice understates both, since it lacks the 25 largest publishers, and its rollups without inventory or ads are 50 times less dense than production's.
 
 ## Cores in production
@@ -98,6 +98,6 @@ That gives 32 s for the whole advertiser, and 600 cores at 18.75 queries/s. With
 |---|---|
 | A seventh of the CPU time | A small slice is dominated by messages. In scans, a key or entry takes 10 ns, against 1.8 to 4.5 for a bare loop on decoded arrays. The profile is flat: decoding and checking blocks take about a quarter, and no method over 11%. Millions of groups take up to 40 ns, since a unit is at least one tile of every day, and exceeds the core's cache. |
 | Ad hoc p99 under 1 s at production's density | Ratios and ascending sums still read the whole base once. The largest publisher has 13.5% of the events, and its partition runs on one node. |
-| 1.5 GB/s of disk reads | Not measured |
+| 1.5 GB/s of disk reads | [Measured later](serving-spans.md#disk-reads) |
 | At most 1.5 times the cost on independent dimensions | It is 3.9 for dashboards and 2.9 for ad hoc queries. Keys hardly repeat there, so few rollups are smaller than the base. |
 | No refusals with page URLs | Tables omit them, because a report merges the dictionaries of all its days. They would need groups keyed by the values' hashes, and partitions by placement. |

@@ -92,12 +92,24 @@ Advertisers whose zone has the days of UTC now get daily rollups too; an offset 
 The slice's first limit of the page cache occupied all other memory of the machine. It could not leave the 100 to 300 MB that are production's share, and no one else could use the machine.
 Now each process evicts its own files in a cycle, at the pace of its reads. `fincore` showed 164 to 228 MiB for a limit of 200. It evicts hot pages too, so the kernel would read less.
 
-PAGECACHE
+With 130 MiB for the 3.5 GB of tables above, which is about production's share, 100 queries of each class read the following from disk. These are single runs, and the one without multi-day tables was not finished.
+
+| | Dashboard | Ad hoc query | Its CPU ms of report threads |
+|---|---|---|---|
+| With prefetching of whole leaves | 0.95 MB | 16.6 MB, or 6.7 bytes for each row | 93 |
+| With page faults alone | 1.02 MB | 18.2 MB | 165 |
+
+So prefetching wastes nothing measurable. A row has about 4 bytes in its blocks, so such a cache saves almost no reads.
+
+## Yielding to reports
+
+After a split with a zone lost, four new 4-core nodes had about 180 pending tables each, and reports paused for 15 s. Such a node ran up to five threads of normal priority for tables. While small reports would wait 100 ms, it now runs three:
+one for each lane, and one for exports. 24 simulator seeds converged with that condition forced. Its effect on the pause was not measured.
 
 ## What stands in the way
 
 | Target | Obstacle |
 |---|---|
 | A seventh of the CPU time | In the slice, reading leaves and finishing their groups is under half of the CPU time; the rest is messages, planning and results. Larger budgets cut rows slowly: four times the budget leaves 83% of them. |
-| 1.5 GB/s of disk reads | DISKTARGET |
+| 1.5 GB/s of disk reads | Missed by the model. The 600 cores [modelled](serving-scans.md#cores-in-production) for the largest advertiser's ad hoc queries read 60 billion rows a second. Three quarters of those at 6.7 bytes are 6 GB/s on each of 48 machines. The format would have to read a quarter of the rows, or the cache hold most of them. |
 | 40 bytes per event of derived data | See [Storage](#storage). |

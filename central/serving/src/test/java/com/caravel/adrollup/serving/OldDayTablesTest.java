@@ -102,7 +102,11 @@ class OldDayTablesTest {
     for (String nodeName : FIRST_SHARD) {
       cluster.foldEvents(
           IntStream.range(0, 20)
-              .mapToObj(index -> Event.builder(nodeName + "-" + index, DAY_START_MS, EventType.CLICK, ADVERTISER).build())
+              .mapToObj(
+                  index ->
+                      Event.builder(
+                              nodeName + "-" + index, DAY_START_MS, EventType.CLICK, ADVERTISER)
+                          .build())
               .toList());
       cluster.sealDay(DAY_START_MS, nodeName::equals);
     }
@@ -116,10 +120,12 @@ class OldDayTablesTest {
 
     assertThat(cluster.sumStatuses(ServingStatus::tableCount)).isZero();
     assertThat(cluster.sumStatuses(ServingStatus::pendingCount)).isZero();
-    assertThat(ServingCluster.countServingRows(cluster.checkRequest("central-1", createRequest()))).isZero();
+    assertThat(ServingCluster.countServingRows(cluster.checkRequest("central-1", createRequest())))
+        .isZero();
   }
 
-  @Test void tablesAnswerAnArchivedDayWithoutTheArchive() throws IOException {
+  @Test
+  void tablesAnswerAnArchivedDayWithoutTheArchive() throws IOException {
     archiveDay();
     cluster.archive.setReachable(false);
     String holder = cluster.listHoldersByFile().values().iterator().next().getFirst();

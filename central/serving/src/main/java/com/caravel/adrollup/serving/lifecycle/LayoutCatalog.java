@@ -198,14 +198,16 @@ public final class LayoutCatalog {
   }
 
   /**
-   * Returns whether the day of a sealed table's {@code key} keeps an earlier layout, because a shard
-   * has no seal of it now. An archived day stays so after a split.
+   * Returns whether the day of a sealed table's {@code key} keeps an earlier layout, because a
+   * shard has no seal of it now. An archived day stays so after a split.
    */
   boolean lacksSeals(TableKey key) {
-    return key.saved().isSealed() && days != null && !days.sealsByDay().containsKey(key.dayStartMs());
+    return key.saved().isSealed()
+        && days != null
+        && !days.sealsByDay().containsKey(key.dayStartMs());
   }
 
-/** Returns whether the rows of {@code key} are known to need no table. */
+  /** Returns whether the rows of {@code key} are known to need no table. */
   boolean isWithoutTables(TableKey key) {
     return key.streamDays().anyMatch(this::isWithoutTables)
         || (!key.saved().isSealed() && openDays.isRetired(key.dayStartMs()));
