@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.reconcile.ReadPosition;
 import com.caravel.adrollup.reconcile.ReconcileSettings;
+import com.caravel.adrollup.reconcile.StatementGate;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.store.ShardStore;
@@ -74,6 +77,15 @@ class ContinuousAuditTest {
       TestCluster.waitUntil(
           () -> cluster.nodes.getContext("central-1").collectNotReadyReasons().isEmpty());
 
+      // Every replica counts as verified, and a query can read any of them.
+      StatementGate gate = cluster.nodes.getContext("central-1").getComponent(StatementGate.class);
+      TimeRange day =
+          new TimeRange(BillingCluster.MARCH_MS + DAY_MS, BillingCluster.MARCH_MS + 2 * DAY_MS);
+      TestCluster.waitUntil(
+          () ->
+              BillingCluster.retryUntilReconciled(
+                      () -> gate.openView(List.of(day), ReadPosition.EMPTY))
+                  .isChanging());
       assertThat(countBilledClicks(cluster, 1)).isEqualTo(1);
     }
   }
