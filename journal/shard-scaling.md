@@ -112,3 +112,26 @@ probably still ran colder code. F has no profile that would confirm it.
 One run of `scale --shards 1,8` at commit 7026a8db, with exact answers: 0.96M and 2.36M events/s, which is 31% of linear, and 48% by the busiest node's CPU time.
 Central nodes took 5.6 and 10.8 µs per event. The host was busy, and the control of independent clusters reached only 61% of linear, against 95% in run F.
 Relative to their controls, the two runs reach 50% and 45%.
+
+## The last complete table
+
+**Eight shards miss the target of 80% of linear, and four just miss it.** This is one run on a shared 32-core machine. The control, one-shard
+clusters that exchange nothing, shows how much that machine varies. Another run, with default thresholds, a profiler and a slower single shard, gave
+70% and 81% for eight shards. These runs are of release 0.1.0. One run of later code reached **31%** for ingest on eight shards, while its control reached 61%.
+The runs above used other methods and are not comparable.
+
+| | 1 shard | 2 | 4 | 8 |
+|---|---|---|---|---|
+| Ingest, million events/s | 0.96 | 1.67 | 3.03 | 3.31 |
+| Of linear | | 87% | **79%** | **43%** |
+| The same by the busiest node's CPU time, with compaction | | 91% | 84% | 61% |
+| The control | | 115% | 117% | 95% |
+| Central µs per event, over three replicas | 4.1 | 4.3 | 4.7 | 6.0 |
+| Large queries, million rows/s | 332 | 814 | 1,062 | 2,024 |
+| Of linear | | 122% | **79.9%** | **76%** |
+| The control | | 145% | 107% | 108% |
+| Link bytes per event, which is 55 bytes in the log | 56.1 | 55.9 | 55.9 | 56.6 |
+| Idle KB/s sent per central node: mean, maximum | 2.8, 2.8 | 3.2, 3.2 | 4.9, 6.4 | 5.3, 10.7 |
+
+The replays last 6 to 17 s, and their code is not fully compiled: the JIT compilers use another 46 to 96% of the nodes' CPU time.
+With eight shards, 24 compilers, 18 site nodes and the link proxy share 8 CPUs, which may limit the rate.
