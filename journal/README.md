@@ -31,6 +31,7 @@ A file describes the code as it was when the decision was made; [the manual](../
 - [One sender must not delay the others](hard-senders.md)
 - [Noticing events that never arrive](sender-alerts.md)
 - [CPU cost per event, over all six copies](ingest-cost.md)
+- [Ingest with many dimensions or page URLs](wide-ingest-cost.md)
 - [Where ingest lost half its speed since 0.1.0](ingest-regression.md)
 
 ## Site log
@@ -90,6 +91,7 @@ A file describes the code as it was when the decision was made; [the manual](../
 - [The path of a report on serving tables](serving-routing.md)
 - [The largest advertiser's scans](serving-scans.md)
 - [The slowest scans of tables](slowest-scans.md)
+- [Multi-day serving tables](serving-spans.md)
 - [Serving tables of open days](open-day-tables.md)
 - [The cost of the rows after the last cutoff](newest-rows.md)
 
@@ -113,6 +115,7 @@ A file describes the code as it was when the decision was made; [the manual](../
 - [A statement never guesses a zone or a currency](catalog-terms-of-statements.md)
 - [A statement's computation can outlast its request](statements-that-outlast-a-request.md)
 - [Auditing the logs by sums](audit-by-sums.md)
+- [A continuous audit, and statements without a run](continuous-audit.md)
 - [Recounting only what was added](incremental-recount.md)
 - [Repeated and late events](repeated-events.md)
 

@@ -24,6 +24,23 @@ One cluster runs all scenarios, because starting and warming 24 JVMs takes longe
 
 `mirror-lanes.md` has the causes and fixes of the misses in `narrow-link` (6.6 s) and `replay` (5.7 s).
 
+## Release 0.4.0 on three cores
+
+Commit a572e45e ran with `--sites 2 --shards 1 --events 500000 --event-rate 5000 --query-rate 10 --seconds 6 --warmup-seconds 30` (seed 756256391). Nine nodes and the driver shared three cores of a machine whose
+load average was 20 to 170. The totals of 1.7 million live events were exact, and only the flood and the overloads had refusals. The latencies show that machine: before the scenarios, report p99 ranged from 0.3 to 2.8 s.
+Two attempts with two shards and 20,000 events/s, at load averages above 300, ended when a request timed out.
+
+| Scenario | Result | Report p99 before and during it, ms |
+|---|---|---|
+| `pause`; `kill` | Slowest acknowledgement 102; 208 ms | 2,839 to 2,569; 2,816 to 401 |
+| `restart` | Ready after 15.5 s, and then a lag of at most 0.8 s | 256 to 856 |
+| `replay`; `narrow-link` | Cuts of 48 and 12 s drained in 3.7 and 7.6 s; freshness p99 3.0 and 4.0 s | 537 to 701; 418 to 1,079 |
+| `rebuild` | 64 MB in 11 s | 387 to 1,072, and 4,833 afterwards |
+| `late-burst`; `slow-clients` | 10,000 late events counted exactly; no unanswered report | 2,068 to 1,606; 396 to 538 |
+| `query-flood` | 13 of the flooder's 14 dashboards answered | Of the others: 487 to 3,327 |
+| `query-overload` | 52 answers/s of a capacity of 63; refusal p99 1,338 ms | Of the answers: 4,311 |
+| `ingest-overload` | 10 requests/s of a capacity of 15; refusal p99 195 ms | |
+
 ## Runs of earlier releases
 
 The command was that of [the manual](../docs/scenarios.md).
