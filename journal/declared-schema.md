@@ -86,3 +86,13 @@ These stores have 4M events in two dictionaries. With 8M events and more diction
 - An order by a formula merges all groups, because no bound prunes them.
 - Dashboards by hour and a declared dimension need a rollup of their own, which is hardly smaller than the base at the measured density.
 - Declared tables have neither publisher nor placement, and serve one advertiser at a time.
+
+## Dashboards on serving tables, over seven days
+
+These preceded the [later changes to scans](slowest-scans.md).
+
+| Dashboards of the largest advertiser on serving tables: one node's CPU ms | By a built-in dimension | By a declared one | Ratio |
+|---|---|---|---|
+| Mean; the target is 2 times | 3.6 | 13.9 | **Missed:** 3.9 |
+| Median | 1.2 | 2.5 | 2.0 |
+| Mean of those by hour | 2.5 | 34 | 14 |

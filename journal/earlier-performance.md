@@ -321,3 +321,39 @@ that sends to a local site without TLS ([conditions](columnar-ingest.md#larger-b
 | Longest time to a result with one site node paused, at 2,000 events/s | 338 ms |
 
 On three busy cores, the client of 0.4.0 took over twice that, and so did that of 0.3.0. In two alternating runs each, the medians of the last five passes were 3.4 and 4.3 µs for 0.3.0, and 4.2 and 4.4 µs for 0.4.0.
+
+## The shard-day
+
+These figures are of release 0.2.0, without serving tables, and from one run on 16 cores of a shared 32-core machine, with a 14 GB heap and the parallel collector. No query of it was used for tuning, but the events (seed 1) were.
+All 24 checked answers equalled their raw recounts.
+
+| Per query and shard | Queries | CPU s: mean | p50 | p99 | Elapsed s: p50 | p99 | MB read: mean |
+|---|---|---|---|---|---|---|---|
+| Dashboard | 2,000 | 0.031 | 0.002 | 0.74 | 0.002 | 0.071 | 15 |
+| Of the large advertiser | 511 | 0.076 | 0.003 | 1.5 | 0.003 | 0.119 | 37 |
+| Ad hoc | 2,000 | Over 2.9 | 0.06 | 67 | 0.022 | 5.3 | Over 990 |
+| Of the large advertiser | 511 | Over 7.4 | 0.29 | Over 250 | 0.065 | Over 20 | Over 2,800 |
+| Ad hoc without the most expensive 1% | 1,980 | 0.80 | 0.06 | 16 | 0.022 | 1.4 | 667 |
+
+Nine ad hoc queries were cancelled after 20 s. The mean depends on the sample: the queries that [guided the tuning](ad-hoc-tail.md) need 57 cores in all.
+
+| Target | Result |
+|---|---|
+| 500 queries/s on 64 of a shard's 96 cores, without the most expensive 1% of ad hoc queries | **Missed:** 74 cores, of which dashboards take 13. Release 0.1.0 needed [at least 1,163](cubes.md). |
+| Ad hoc p99 under 3 s | **Missed** on 16 cores, where 1.2% took longer. A [striped](../docs/query-engine.md#large-reports-on-all-replicas) report has up to 96, which was not measured at this density. |
+| Under that load, dashboard p99 under 100 ms and mix p99 under 1 s | 98 ms and 0.5 s, with a sixth of the load on a sixth of the cores (`--rate 83 --seconds 120 --timeout-ms 3000`). 1.8% of the ad hoc queries timed out. |
+| A merge of all groups at 0.1 µs per group and shard | **Missed:** 0.26 µs |
+| Cubes at most 12 bytes per event | 11.8 for the large advertiser, and 11.6 for the others |
+| A day's cubes built within 10 minutes | Sealing a day, without its verification, took 271 s for the large advertiser and 133 s for 408M other events. Multiplied to 2.5 billion events on 32 cores, that is 7 minutes. |
+| Voiding 2% of the large advertiser's events at most doubles its dashboards' cost | 1.6 times (`--void-percent 2`) |
+| So does a backfill | **Missed:** 2.1 times with 10% more events on every day, before the days are rebuilt (`--backfill-percent 10`). 13 months were not loaded. |
+| The last 48 hours cost at most three times as much as closed days | For a whole day that is still open (`--open-day --days 2`), the large advertiser's dashboards cost 1.4 times as much and read twice the rows. Other times of day were not measured, and [a model](cube-compaction.md#model) gives 4 times. |
+
+With distinct days and shards: at 12.5M events a day
+(seed 71830, 1,000 dashboard and 600 ad hoc queries, one run each), the repetition changes the total little:
+
+| Stored | Cores for dashboards | For ad hoc queries | Answers equal to raw recounts |
+|---|---|---|---|
+| One day of one shard | 4.0 | 7.0 | 40 of 40 |
+| 35 days | 3.9 | 7.5 | 40 of 40 |
+| 16 shards | 5.8 | 6.2 | 60 of 60 |
