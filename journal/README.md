@@ -141,6 +141,7 @@ A file describes the code as it was when the decision was made; [the manual](../
 - [Billing in the simulator](simulated-threads.md)
 - [History check](history-check.md)
 - [The history check of a lost zone](history-check-of-zones.md)
+- [The history check at the peak](history-check-at-the-peak.md)
 - [Fault scenarios](fault-scenarios.md)
 - [Generated workload and reference evaluator](workload-generator.md)
 - [Test jobs in parallel](parallel-tests.md)

@@ -44,7 +44,7 @@ All had 14 cores of a busy machine, 6 GiB of disk, and no transparent huge pages
 | Budget | The same | The same | No full collection. Stopped after 3 minutes, during the split, at the limit of the disk. |
 | Budget | 2619798662433140041 | 1 GB, 2, 200,000 | No full collection. Stopped after 4 minutes, at the limit of the disk. |
 
-The following runs used the command of [Guarantees](../docs/guarantees.md#results) on a shared 32-core machine, with the data on a memory file system and no transparent huge pages.
+The following runs used the command of [the history check](history-check.md#long-runs-on-one-machine-before-release-040) on a shared 32-core machine, with the data on a memory file system and no transparent huge pages.
 From the third on, the checker had a heap of 4 GB, and the archive and backups were on a disk. No node ran out of memory in any of them.
 
 | Code | Seed | Heap, events/s | Outcome |

@@ -81,7 +81,7 @@ of query admission (seed 1335865373, exact totals).
 | Scenario | Target | Result |
 |---|---|---|
 | `slow-clients`: 2,400 stalled uploads | No failed request | No report failed; their p99 went from 102 to 68 ms |
-| `narrow-link`: a 12 s cut drains over 1.5 times the peak's bandwidth | Freshness p99 5 s; report p99 at most doubles | 1.6 s, but see [real links](../docs/separate-machines.md#results); 66 to 65 ms |
+| `narrow-link`: a 12 s cut drains over 1.5 times the peak's bandwidth | Freshness p99 5 s; report p99 at most doubles | 1.6 s, but see [real links](history-check.md#runs-of-release-010-on-66-machines); 66 to 65 ms |
 
 `pushback` ran on 2 cores with one site. With `max_outage=30s`, writes were refused after 29 s with `Retry-After`, and
 accepted again 1.8 s after the link healed. The disk reserve refused and resumed them too.

@@ -32,7 +32,17 @@ Another rehearsal, of commit 06edbeae, lost the quorum for a whole outage: a res
 ## The second run
 
 Commit 772ecf86 keeps the audit's sums across failures, and needs two verified replicas of a shard. With the same machines and faults it created 28 statements and reached its end;
-[the manual](../docs/separate-machines.md#a-lost-zone) has the figures. It still failed: with a zone and a site cut off together, the next statement took 30.5 s. One reconciliation ran for about 20 s of those.
+the table has the figures. It still failed: with a zone and a site cut off together, the next statement took 30.5 s. One reconciliation ran for about 20 s of those.
 A cut-off site makes the audit look events up, which is the likely cause; it was not profiled. The limit was not changed, and the run was not repeated.
+
+| Promise | Result |
+|---|---|
+| Exact answers under true watermarks | All 16,878 answers. Each zone's replicas, the warehouse and a chain of 28 statements equal the recount of 183M events. |
+| Reports continue within 10 s | At most 1.6 s at any surviving node |
+| Statements continue within 30 s | 14 to 22 s when only a zone was lost; **30.5 s** with a site. Without a fault they came about every 15 s. |
+| Catalog uploads and open voids continue | At most 5 s |
+| A cut-off zone neither bills nor deletes | None of 43 requests that need a quorum succeeded there, and two purges published nothing. |
+| Two zones carry the ingest | No 5 s of the load had under 400,000 acknowledged events/s, repeats included. |
+| A zone rejoins under load | Ready and current 5 to 10 s after a cut or pause, 13 to 21 s after the power loss, and 15 to 28 s from empty disks |
 
 The client reached its final reads 207 s after the load, and so missed the first scheduled round of pauses. Which step was slow was not recorded.

@@ -291,3 +291,76 @@ Somebody who had not written the changes compared them, up to commit 1158915e.
 | `TimedCluster` queries a day instead of a millisecond | The same assertions. |
 | `MutationTest` tries known seeds first | As strict. A mutation must still fail. |
 | The simulator's `ANSWER`, `WATERMARK` and `RELEASE` | Stricter. They check totals, and the watermarks of a damaged store, which counts toward no release. |
+
+## Runs of release 0.1.0 on 66 machines
+
+Production's shape on 66 virtual machines of 2 cores and 8 GiB: six sites and 16 shards, with TLS. The
+links are tunnels with an MTU of 9,000 that use the machines' cores, and processors differ by up to a
+factor of 2. The machines had no SSH or systemd, so the script's commands for each host were recorded and
+run there, and the unit's `ExecStart` was run directly.
+
+| Site's share of the writes | Round trip | Link |
+|---|---|---|
+| 30% | 70 ms | 200 Mbit/s |
+| 18% | 250 ms | 3.5 Mbit/s, about 1.6 times its write rate |
+| 16%, 14% | 80, 90 ms | 100 Mbit/s |
+| 12% | 150 ms | 100 Mbit/s, 1% packet loss |
+| 10% | 2 ms | Unlimited |
+
+The load is constant. One advertiser has 30% of it, and 4% of the writes are up to 48 h late. The
+[scenarios](../docs/scenarios.md) time a sudden large advertiser and a burst of late events; these runs check only
+that such events count exactly.
+
+Both runs cut two links, and cut the power of single nodes, of a whole site and of a whole shard. Power
+loss dropped unsynced writes.
+
+| Run | Further faults | Events | Answers checked | Violations |
+|---|---|---|---|---|
+| 1, commit df55cc7 | A site machine and a central machine destroyed and replaced | 23.6M | 7,895 | 0 |
+| 2, commit 0e2ea72 | A central node with an empty disk | 16.4M | 5,616 | 0 |
+
+Figures are from run 2 unless marked. Queries sample freshness, so its figures are upper bounds.
+
+| Situation | Result |
+|---|---|
+| Reports over 16 shards (run 1) | p50 39 ms, p99 193 ms, of 1,978 |
+| Freshness p99 per 5 s, healthy links | Typically 0.5 to 1 s; 1 to 2 s with packet loss; 1 to 3 s on the narrow link |
+| The largest site, after a 96 s cut | Drained within 5 s, with freshness of 2.3 s or less |
+| The narrow link, after a 20 s cut | Drained in about 47 s. **Freshness missed its 5 s target in the first 11 s:** 4 to 15 s, and up to 46 s in the second in which the link returned. Afterwards it was 4.2 s or less. |
+| Power loss of a whole site, for 3 s | Its watermark lagged by 7 s. |
+| Power loss of a whole shard, for 4 s | Reports were refused for about 15 s. |
+| Two destroyed machines (run 1) | Only reports sent to the destroyed one failed. Their replacements had caught up 3 and 10 s after installation. |
+| A central node rebuilt from an empty disk | Report p99 was 2.4 s for one interval of 5 s, and 0.6 s for the next. |
+
+## Long runs on one machine before release 0.4.0
+
+One run of commit 1158915e, with the command below but a larger heap and another seed, had no violation. Three sites and two shards with TLS shared a saturated
+32-core machine with the clients, and their data was on a memory file system. One shard was split. Central nodes had the default heap, 1.6 GB there.
+
+| Measure | Count |
+|---|---|
+| Events: 4M in closed days, then 300,000 a second for 90 s and 20,000 for 16 s | 30.8M |
+| Faults | 43 |
+| Acknowledged requests | 25,666, of which half were columnar and half HTTP/2 |
+| Answers | 1,377, of which 593 were `partial`, 497 top-N and 30 exports |
+| Rows | 443,017 checked exactly, and 7,038 against bounds |
+| Rows that only a log position required | 218 |
+| Lists of an event's bodies | 36,054 |
+| Sealed days | 91 built and 123 adopted; then 2.1M events were backfilled into them, and 93,000 corrected |
+| Corruptions | 2 on one replica, and 4 on all three |
+| Striped queries; ranges merged on the shards' nodes | At least 642; 49 |
+| Rows of the warehouse | 14,663 |
+| Statements | 3, with 12 adjustments. All were created after the faults, during which no request for one succeeded. |
+
+The command below, with its 1 GB heaps, passed five times in a row on commit 9cbb1460, with both seeds that had exhausted them before the [memory budget](../docs/capacity.md#memory).
+An earlier run on an overloaded machine failed, because it got no statement within 300 s. An earlier commit also passed once with 512 MB heaps at 100,000 events/s. [The journal](central-memory-budget.md) lists every run.
+Commit 6443352a passed once with six sites, one shard and a real disk, at a requested 100,000 events/s.
+
+```sh
+export ADROLLUP_SITE_JAVA_OPTS="-XX:-AlwaysPreTouch -Xmx512m"
+export ADROLLUP_CENTRAL_JAVA_OPTS="-XX:-AlwaysPreTouch -Xmx1g -XX:ActiveProcessorCount=6"
+bin/history-check run --data-dir /tmp/check --history /tmp/check.ndjson --duration 90s \
+  --event-rate 300000 --max-final-event-rate 20000 --query-rate 3 --closed-day-events 4000000 \
+  --max-lag 5s --fault-interval 3s --command 'topology split-shard 0' --seed 1610236987904076699 \
+  -- --sites us-east,eu-west,ap-south --shards 2 --tls --set log_disk_reserve=256MiB
+```
