@@ -357,3 +357,71 @@ With distinct days and shards: at 12.5M events a day
 | One day of one shard | 4.0 | 7.0 | 40 of 40 |
 | 35 days | 3.9 | 7.5 | 40 of 40 |
 | 16 shards | 5.8 | 6.2 | 60 of 60 |
+
+## The shard-day benchmark
+
+In production a shard takes 2.5 billion events a day, 750M of them the largest advertiser's. This benchmark loads one such day into
+real stores, lets it stand for each of 35 days, and runs the [query mix](../docs/performance.md#method) one query at a time, with a merge of 16 shards.
+
+```sh
+bin/benchmark shard-day --data-dir /tmp/shard-day --seal --first-query 700000 --warm-up 500 --timeout-ms 20000 --checked 24
+```
+
+It has not run on this release, whose large days are read from [serving tables](serving-format.md#measuring). The [journal](earlier-performance.md#the-shard-day) has its last results, which [Capacity](capacity.md#on-the-shards-alone) uses for reports without tables.
+
+The cores are mean CPU times multiplied by query rates. The benchmark differs from production in these ways:
+
+- All cubes are in memory, and there is no ingest, HTTP or admission. Event ids are short.
+- One stored shard stands for all 16. Equal shards make the merge's proofs succeed more often than real ones do.
+- Of the other advertisers, only those whose rank is a power of two are stored. A query goes to the next larger one, which has up to twice the events.
+- Every day has the same values, so a month has fewer groups than a real one.
+
+`--stored-days` and `--stored-shards` store distinct days and shards, and `--events` lowers the density so that they fit. In one such run, the repetition changed the total little.
+
+## Page URLs
+
+`bin/benchmark dictionaries --data-dir /tmp/urls --page-urls --seal` loads one store with placements that are 90-byte URLs, drawn evenly from 20M. It prints the
+store's size and the latency of placement queries, and a second run the time to open it. `shard-day` takes `--page-urls` too. With 10.8M events in one day and a 5 GB heap
+(single runs on 16 shared cores and a memory file system):
+
+| | Ordinary placements | Page URLs | Page URLs, sealed |
+|---|---|---|---|
+| Bytes per event | 36 | 129 | 103 |
+| Large advertiser, filter on one placement | 4.1 ms | 5.9 ms | 2.8 ms |
+| Large advertiser, top 100 placements | 4.4 ms | 32 ms | 19 ms |
+
+With 2M such events, ClickHouse takes 123 bytes per event with its rollups, and 70 for its smallest raw table alone.
+
+## Ingest before release 0.4.0
+
+### An event's cost in the steady state
+
+`bin/benchmark steady` sends 100,000 events a second to one site and one shard, and reconciles once a minute, so the log audit and the recount are included. After a warm-up, it reports CPU µs per event by thread group, without the JIT compiler.
+These are single runs with heaps of 1.5 and 2 GB on a very busy machine, whose load moves them by up to 30%.
+
+```sh
+bin/benchmark steady --data-dir /tmp/steady --seed 1
+```
+
+| | Three site nodes | Three replicas: folds | Merges and cubes | Reconciliation | Other | Serving tables | Total; the target is 4 |
+|---|---|---|---|---|---|---|---|
+| Without serving tables | 3.2 | 1.9 | 1.9 | 1.0 | 1.7 | None | **Missed:** 9.6 |
+| With tables of open days: `--set serving_min_day_rows=1000000` | 3.3 | 2.0 | 1.6 | 0.9 | 2.5 | 3.3 | **Missed:** 13.6 |
+
+One shard has tables only from 100 million events a day, so the first row is the default. The second includes their first builds, with code that was not yet compiled.
+In requests of 300 events at 29,000 events/s (`--batch-size 300 --event-rate 29000`), the site takes 12 µs an event, against a target of 7: **missed**.
+The journal compares [each stage with its roofline](fold-cost.md#a-profile-with-the-kernel).
+
+### An event's whole life
+
+`bin/benchmark lifetime` runs one store through days of simulated time on one thread, with hourly recounts and sealing. It leaves out the sites, the mirror, the log audit and the collector.
+These are CPU µs per event and replica, of single runs on a busy machine, without the builds of serving tables. The target of 12 µs for all six copies is **missed**.
+
+```sh
+bin/benchmark lifetime --data-dir /tmp/lifetime --seed 1
+```
+
+| | Folds and flushes | Merges and cubes | Sealing | Recount of raw rows | Recount of cubes | Other | Total |
+|---|---|---|---|---|---|---|---|
+| 26M events, at 100 a second for three days | 1.5 | 1.7 | 1.2 | 0.9 | 0.5 | 0.4 | 6.2 |
+| 17M at a production shard's density: `--event-rate 29000 --duration 10m --idle 4d` | 0.7 | 1.1 | 0.9 | 0.1 | 0.1 | 0.2 | 3.2 |

@@ -54,3 +54,64 @@ No stall of this kind appeared afterwards. Reports that read the archive are nev
 - **Sealing** took no part in these phases: the background threads' samples were cube builds of the open day. The lag stayed under 1 s once the stalls were gone, so sealing does not yield to folds.
 - **Writes** are 390 to 440 MB/s, or 45 bytes for each of an event's six copies; a stored raw row takes 32. With heaps of 6 GB they are 550 MB/s, because flushes are then too small to stay unmerged. Reports do not wait for them.
 - **Serving tables** on one shard would not help here. The slowest reports read a few million raw rows of small days, whose keys hardly repeat, or rows of the last minute.
+
+## Where the time goes
+
+The peak phase of the last two rows of the first table, which differ in whether a large cube was being built. Thread groups are summed over the three replicas, as cores running / cores' worth of waiting for one.
+
+| | Without that build | With it |
+|---|---|---|
+| Report p50 / p90 / p99, ms | 16 / 32 / 85 | 25 / 107 / 261 |
+| Outside the coordinator's `elapsed_ms` (driver, HTTP, encoding), p50 / p99 | 7 / 20 | 10 / 59 |
+| Smaller advertisers' dashboards, p50 / p99 | 15 / 40 | 22 / 156 |
+| Cores of 32: user, system, waiting for the disk | 13, 2, 5 | 19, 2, 0 |
+| Writes, MB/s | 381 | 453 |
+| Query threads | 1.2 / 0.8 | 1.6 / 2.8 |
+| Folds | 3.2 / 1.0 | 4.1 / 3.0 |
+| Merges and cubes | 1.6 / 0.2 | 4.0 / 1.5 |
+| Event loops | 0.4 / 0.4 | 0.6 / 0.7 |
+| Safepoints, ms: sum, longest | 3, 1 | 445, 174 |
+
+The slowest reports are the large advertiser's, and read 3 to 11 million rows, by placement, by publisher or by four keys. At 10 ns a row on 16 idle threads, their limit is 2 to 7 ms, by calculation. They take 100 to 150 ms.
+
+**What stands in the way of a quarter.** Even a trivial report takes 11 to 15 ms on replicas that have run a few hundred, against a target of about 33 ms for the p99 without ingest. The large reports stay far above their limit; how much of that is
+uncompiled code and how much serial steps was not separated. During a large cube's build, query threads wait for cores longer than they run.
+
+## Final comparisons
+
+Each pair ran alternately, three times, with one new seed for each pair and each build's own load driver. Cells list the runs in order. No checked answer was wrong.
+
+`compare` as in [the manual](../docs/performance.md#against-clickhouse), which has ClickHouse's figures of the same runs. Seeds 615083291 to 615083293; the host took at most 0.05 cores.
+
+| | 0.3.0 | 77449e39 |
+|---|---|---|
+| Peak p99, ms | 4,146, 720, 2,118 | 169, 131, 92 |
+| `partial` in the peak, % | 69, 42, 8 | 0, 0, 0 |
+| Lag at its end, s | 23, 21, 18 | 2.3, 0.5, 0.5 |
+| Light p99, ms | 204, 129, 264 | 92, 81, 82 |
+| First-time p99 without ingest, ms | 100, 96, 107 | 55, 57, 67 |
+| Thousand events per CPU second: live | 80, 77, 80 | 99, 98, 97 |
+| Backfill | 93, 94, 90 | **89, 89**, 93 |
+
+`run --events 20000000 --event-rate 1500000 --seconds 20 --warmup-seconds 6 --checked-queries 30` on a default cluster, seeds 48211307 to 48211309. The later driver first warms up for 20 s at the mean rate, and the baseline's does not.
+
+| | `baseline` | 6ddbbad5, shortly before the release |
+|---|---|---|
+| Report p50, ms | 305, 82, 113 | 18, 18, 19 |
+| Report p99, ms | 2,024, 550, 625 | 93, 75, 182 |
+| `partial` answers; refused | 1,099, 382, 324; 3, 0, 0 | None |
+| Acknowledgement p99, ms | 332, 170, 210 | 40, 42, 47 |
+| Saved to visible p99, s | 25.5, 17.6, 13.6 | 0.34, 0.35, 0.44 |
+| Thousand events per CPU second: live with reports | 47, 53, 52 | 76, 82, 77 |
+| Backfill from a cold start | 41, 44, 44 | **40, 41, 41** |
+| Raw bytes per event after the backfill | 28.3 | **31.2** |
+
+[The short benchmark](full-size-runs.md#the-short-benchmark), seeds 90417733 to 90417735. The host disturbed the first run of 4f9e22a5.
+
+| | 4f9e22a5 | 77449e39 |
+|---|---|---|
+| Report p99, ms | 156, 82, 92 | 77, **98, 100** |
+| Thousand events per CPU second: live with reports | 24.5, 26.1, 27.0 | 24.7, **24.5, 23.7** |
+| Backfill | 22.7, 25.5, 25.3 | 24.9, 26.3, 25.4 |
+
+The live loss is 12 to 40 CPU seconds on the replicas. This run reaches 10M events within its timed window, so the late warm-up is the probable cause. That was not isolated.
