@@ -4,7 +4,7 @@
 
 With [cubes](cubes.md), the query mix needed 169 cores per shard, against a target of 64. The 80 ad hoc queries below the most expensive 1% took about 70% of the budgeted ad hoc time.
 
-All figures are single runs of [the shard-day benchmark](earlier-performance.md#the-shard-day-benchmark) on 16 cores of a 32-core machine, whose other half
+All figures are single runs of [the shard-day benchmark](../docs/performance.md#the-shard-day-benchmark) on 16 cores of a 32-core machine, whose other half
 ran unrelated load tests. Differences below 10% may be noise. Temporary instrumentation logged each round and pass of every query, with its rows and thread time.
 That log found most of what follows. The profile was flat, and no method had more than 8%.
 

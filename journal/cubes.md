@@ -3,7 +3,7 @@
 ## Problem
 
 At the density of production, release 0.1.0 answers most of the largest advertiser's ad hoc queries from 750M raw rows a day.
-[The shard-day benchmark](earlier-performance.md#the-shard-day-benchmark) measured its store and engine on a 32-core machine, with 600 dashboard
+[The shard-day benchmark](../docs/performance.md#the-shard-day-benchmark) measured its store and engine on a 32-core machine, with 600 dashboard
 and 300 ad hoc queries and a 10 s timeout. The large advertiser's compaction was stopped after 18 minutes, so some of its rollups were missing.
 
 | | 0.1.0 |

@@ -358,26 +358,6 @@ With distinct days and shards: at 12.5M events a day
 | 35 days | 3.9 | 7.5 | 40 of 40 |
 | 16 shards | 5.8 | 6.2 | 60 of 60 |
 
-## The shard-day benchmark
-
-In production a shard takes 2.5 billion events a day, 750M of them the largest advertiser's. This benchmark loads one such day into
-real stores, lets it stand for each of 35 days, and runs the [query mix](../docs/performance.md#method) one query at a time, with a merge of 16 shards.
-
-```sh
-bin/benchmark shard-day --data-dir /tmp/shard-day --seal --first-query 700000 --warm-up 500 --timeout-ms 20000 --checked 24
-```
-
-It has not run on this release, whose large days are read from [serving tables](serving-format.md#measuring). The [journal](earlier-performance.md#the-shard-day) has its last results, which [Capacity](capacity.md#on-the-shards-alone) uses for reports without tables.
-
-The cores are mean CPU times multiplied by query rates. The benchmark differs from production in these ways:
-
-- All cubes are in memory, and there is no ingest, HTTP or admission. Event ids are short.
-- One stored shard stands for all 16. Equal shards make the merge's proofs succeed more often than real ones do.
-- Of the other advertisers, only those whose rank is a power of two are stored. A query goes to the next larger one, which has up to twice the events.
-- Every day has the same values, so a month has fewer groups than a real one.
-
-`--stored-days` and `--stored-shards` store distinct days and shards, and `--events` lowers the density so that they fit. In one such run, the repetition changed the total little.
-
 ## Page URLs
 
 `bin/benchmark dictionaries --data-dir /tmp/urls --page-urls --seal` loads one store with placements that are 90-byte URLs, drawn evenly from 20M. It prints the
