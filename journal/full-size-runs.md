@@ -325,3 +325,61 @@ Machines' states are averages up to the 90% time. Sending is part of computing. 
 ## Seventh run
 
 The question: what do multi-day tables, the cheaper calls to the shards and the advertisers' time zones gain at 500 reports/s, and can the cluster answer 5,000 dashboards/s?
+
+Commit b29f5170, with a shorter plan, and the first run whose catalog had the advertisers' time zones. Its answers were not recounted. At 500 reports/s the mix's p99 was 244 and 192 ms, with one refusal in 50,000 reports.
+1,500 dashboards/s had a p99 of 136 ms, at 40 CPU ms of query threads each. A replay of 150M events beside two slowed replicas raised report p99 from 192 to 228 ms, and its last replica ended 10 s after the others.
+At 5,000/s the single client machine failed: delayed requests opened new TLS connections until it ran out of file descriptors, while the central machines were three quarters idle. The next run used four.
+
+## Eighth run
+
+Question: which targets does the released code meet? Commit 77449e39, seed 178001986, with the default plan. [docs/full-size.md](../docs/full-size.md#results) has the latencies.
+Unlike the sixth run, it had time zones in the catalog, and the hosts took 1% of the CPU time instead of 2%. The changes' own gains are in [newest-rows.md](newest-rows.md),
+[billing-reports.md](billing-reports.md), [slowest-scans.md](slowest-scans.md) and [serving-spans.md](serving-spans.md); that of the time zones was not separated here.
+
+| | Sixth run | Eighth run |
+|---|---|---|
+| Peak: mix p50 / p99, ms; central cores | 36 / 312; 45 | 27 / 172; 38 |
+| 500 reports/s, two phases: p99 ms; cores of query threads | 360 and 704; 82 and 100 | 236 and 160; 50 and 47 |
+| 1,500 dashboards/s: p99 ms; CPU ms of query threads, and of all threads | 544; 106, 131 | 98; 31, 47 |
+| 5M events/s and 500 reports/s: p99 ms; visible p99 | 688; 2.5 s | 208; 1.95 s |
+| The load, until acknowledged and visible, s | 325 and 328 | 210 and 212 |
+
+What stands in the way of the missed targets:
+
+| Target | Measured | Obstacle |
+|---|---|---|
+| 5,000 dashboards/s within 1 s | 4,534/s answered; the largest advertiser's median is 0.9 s | The machines were computing 88% of the time, and evenly: each node used 5.2 to 6.7 cores. Query threads took 219 of the nodes' 299 cores, and table builds after the 5M/s phase 18. So each dashboard must get cheaper. |
+| A smaller advertiser's dashboard under 10 CPU ms | Not separated here; the mean of all dashboards is 47 | A report with an open day [calls all 16 shards](newest-rows.md#what-stands-in-the-way). |
+| 5M events/s for as long as the disks allow | 120 s | The phase's length. The disks were not full. |
+| Within twice the limit of about 5 ms | 27 ms at the median | Probably the slowest of the same calls; that was not traced. |
+
+Seven reports missed outside the last phase: four were on a node as it was killed, two of the largest advertiser's ad hoc queries timed out, and one got `shard_unavailable` with no failure listed, whose cause was not found.
+
+Machines' states are averages up to the 90% time. Sending is part of computing. "inf" is a machine that had not finished by the end, or a report without an answer.
+
+| Phase | Took | Limit | Half / 90% / last | Central machines | Site machines | Why the last were last |
+|---|---|---|---|---|---|---|
+| load: 2,500,000,000 events, until acknowledged | 210 s | Modelled: 15 s by the largest site's CPU, about 80 s with drivers and tunnels | 168 / 208 / 210 s, over site machines | 45% computing, 52% idle, 0% disk wait, 2% stolen | 68% computing, 29% idle, 1% disk wait, 2% stolen | us-east-3 (67% computing, 24% idle, 4% disk wait, 5% stolen; busiest threads fold 1.4, http 0.43); ap-south-3 (88% computing, 7% idle, 1% disk wait, 5% stolen; busiest threads fold 0.85, http 0.24); us-east-1 (69% computing, 26% idle, 2% disk wait, 3% stolen; busiest threads fold 1.5, http 0.46) |
+| load: 2,500,000,000 events, until visible | 212 s |  | 212 / 212 / 212 s, over central machines | 44% computing, 53% idle, 0% disk wait, 2% stolen | 67% computing, 30% idle, 1% disk wait, 2% stolen | central-17 (52% computing, 37% idle, 1% disk wait, 11% stolen; busiest threads background 0.97, fold 0.91); central-46 (59% computing, 16% idle, 0% disk wait, 25% stolen; busiest threads fold 1.2, background 0.97); central-12 (43% computing, 57% idle, 0% disk wait, 0% stolen; busiest threads fold 0.83, background 0.73) |
+| warm-up: 1,500,000 events/s, 125 reports/s | p50 / p99 33 / 360 ms; 0% missed |  | 33 / 88 / 896 ms | 16% computing, 83% idle, 0% disk wait, 1% stolen | 17% computing, 81% idle, 1% disk wait, 0% stolen | Of the slowest 30 at healthy nodes: dashboard 11, large dashboard 7, large ad hoc 6; coordinators central-46 3, central-26 2, central-41 2 |
+| peak: 1,500,000 events/s, 125 reports/s | p50 / p99 27 / 172 ms; 0% missed | Modelled: about 5 ms | 27 / 60 / 2,240 ms | 13% computing, 86% idle, 0% disk wait, 1% stolen | 16% computing, 82% idle, 1% disk wait, 1% stolen | Of the slowest 30 at healthy nodes: large ad hoc 18, ad hoc 11, large dashboard 1; coordinators central-36 2, central-34 2, central-44 2 |
+| overload: 1,500,000 events/s, 500 reports/s | p50 / p99 26 / 236 ms; 0% missed | Modelled: about 5 ms, on about 30 cores | 26 / 74 / 10,752 ms | 25% computing, 73% idle, 0% disk wait, 2% stolen | 16% computing, 81% idle, 1% disk wait, 1% stolen | Of the slowest 30 at healthy nodes: large ad hoc 23, ad hoc 6, large dashboard 1; coordinators central-44 3, central-3 3, central-46 2 |
+| after overload: 1,500,000 events/s, 125 reports/s | p50 / p99 27 / 204 ms; 0% missed |  | 27 / 72 / 23,040 ms | 23% computing, 76% idle, 0% disk wait, 1% stolen | 16% computing, 82% idle, 1% disk wait, 1% stolen | Of the slowest 30 at healthy nodes: ad hoc 11, large ad hoc 8, dashboard 5; coordinators central-11 3, central-48 3, central-36 2 |
+| slow machines: 1,500,000 events/s, 125 reports/s | p50 / p99 27 / 236 ms; 0% missed |  | 27 / 82 / 9,984 ms | 10% computing, 89% idle, 0% disk wait, 1% stolen | 16% computing, 82% idle, 1% disk wait, 1% stolen | Of the slowest 30 at healthy nodes: large ad hoc 14, ad hoc 10, large dashboard 4; coordinators central-17 4, central-47 3, central-25 2 |
+| after slow machines: 1,500,000 events/s, 125 reports/s | p50 / p99 26 / 148 ms; 0% missed |  | 26 / 57 / 1,344 ms | 14% computing, 85% idle, 0% disk wait, 1% stolen | 16% computing, 83% idle, 1% disk wait, 0% stolen | Of the slowest 30 at healthy nodes: large ad hoc 22, ad hoc 7, dashboard 1; coordinators central-5 3, central-8 2, central-18 2 |
+| paused central: 1,500,000 events/s, 125 reports/s | p50 / p99 26 / 2,112 ms; 0% missed |  | 26 / 66 / 19,968 ms | 11% computing, 88% idle, 0% disk wait, 1% stolen | 16% computing, 83% idle, 1% disk wait, 1% stolen | Of the slowest 30 at healthy nodes: large ad hoc 17, ad hoc 7, billing 3; coordinators central-9 2, central-24 2, central-29 2 |
+| throttled central: 1,500,000 events/s, 125 reports/s | p50 / p99 24 / 264 ms; 0% missed |  | 24 / 66 / 3,200 ms | 11% computing, 88% idle, 0% disk wait, 1% stolen | 15% computing, 83% idle, 1% disk wait, 0% stolen | Of the slowest 30 at healthy nodes: large ad hoc 19, ad hoc 4, large dashboard 4; coordinators central-44 5, central-5 3, central-33 2 |
+| lossy central: 1,500,000 events/s, 125 reports/s | p50 / p99 25 / 204 ms; 0% missed |  | 25 / 61 / 992 ms | 14% computing, 84% idle, 0% disk wait, 2% stolen | 16% computing, 83% idle, 1% disk wait, 0% stolen | Of the slowest 30 at healthy nodes: large ad hoc 13, ad hoc 10, dashboard 4; coordinators central-22 4, central-15 3, central-9 2 |
+| killed site node: 1,500,000 events/s, 125 reports/s | p50 / p99 23 / 140 ms; 0% missed |  | 23 / 51 / 2,752 ms | 11% computing, 88% idle, 0% disk wait, 1% stolen | 17% computing, 81% idle, 1% disk wait, 1% stolen | Of the slowest 30 at healthy nodes: large ad hoc 14, ad hoc 10, large dashboard 3; coordinators central-43 4, central-19 2, central-11 2 |
+| restarted central: 1,500,000 events/s, 125 reports/s | p50 / p99 25 / 164 ms; 0% missed |  | 25 / 57 / 10,752 ms | 13% computing, 86% idle, 0% disk wait, 1% stolen | 15% computing, 82% idle, 1% disk wait, 1% stolen | Of the slowest 30 at healthy nodes: ad hoc 12, large ad hoc 12, dashboard 3; coordinators central-15 3, central-1 3, central-5 3 |
+| cut: 234,000,000 events, until acknowledged | 69.6 s |  | 67.6 / 69.6 / 69.6 s, over site machines | 12% computing, 87% idle, 0% disk wait, 1% stolen | 31% computing, 66% idle, 2% disk wait, 1% stolen | us-east-3 (71% computing, 19% idle, 9% disk wait, 1% stolen; busiest threads fold 1.6, disk 0.67); us-east-2 (69% computing, 27% idle, 2% disk wait, 1% stolen; busiest threads fold 1.6, disk 0.58); us-east-1 (71% computing, 26% idle, 3% disk wait, 1% stolen; busiest threads fold 1.6, disk 0.66; an injected fault) |
+| cut: 234,000,000 events, from the cut's end until visible | 46.0 s | Modelled: a replay of 29 s, on nine connections with windows of 4 MiB | 46 / 46.0 / 46.0 s, over central machines | 23% computing, 75% idle, 0% disk wait, 2% stolen | 18% computing, 80% idle, 2% disk wait, 1% stolen | central-21 (17% computing, 83% idle, 0% disk wait, 0% stolen; busiest threads fold 0.44, query 0.27); central-8 (23% computing, 75% idle, 0% disk wait, 3% stolen; busiest threads fold 0.56, query 0.33); central-22 (20% computing, 79% idle, 0% disk wait, 1% stolen; busiest threads fold 0.70, loop 0.15) |
+| cut: 1,500,000 events/s, 125 reports/s | p50 / p99 25 / 144 ms; 0.01% missed |  | 25 / 57 / inf ms | 11% computing, 87% idle, 0% disk wait, 1% stolen | 25% computing, 72% idle, 2% disk wait, 1% stolen | Of the slowest 30 at healthy nodes: large ad hoc 17, ad hoc 11, dashboard 2; coordinators central-2 4, central-35 2, central-45 2 |
+| replay: 1,500,000 events/s, 125 reports/s | p50 / p99 27 / 184 ms; 0% missed |  | 27 / 68 / 11,520 ms | 20% computing, 78% idle, 0% disk wait, 1% stolen | 16% computing, 81% idle, 1% disk wait, 1% stolen | Of the slowest 30 at healthy nodes: large ad hoc 14, ad hoc 11, large dashboard 5; coordinators central-44 3, central-21 3, central-9 2 |
+| dashboards: 0 events/s, 425 reports/s | p50 / p99 20 / 106 ms; 0% missed |  | 20 / 43 / 328 ms | 18% computing, 81% idle, 0% disk wait, 1% stolen | 1% computing, 99% idle, 0% disk wait, 0% stolen | Of the slowest 30 at healthy nodes: dashboard 16, large dashboard 14; coordinators central-13 4, central-21 3, central-47 2 |
+| many dashboards: 0 events/s, 1,500 reports/s | p50 / p99 18 / 98 ms; 0% missed |  | 18 / 39 / 256 ms | 23% computing, 75% idle, 0% disk wait, 2% stolen | 1% computing, 99% idle, 0% disk wait, 0% stolen | Of the slowest 30 at healthy nodes: dashboard 19, large dashboard 11; coordinators central-9 7, central-32 4, central-8 2 |
+| full mix: 1,500,000 events/s, 500 reports/s | p50 / p99 22 / 160 ms; 0% missed |  | 22 / 58 / 4,352 ms | 22% computing, 77% idle, 0% disk wait, 1% stolen | 15% computing, 83% idle, 1% disk wait, 1% stolen | Of the slowest 30 at healthy nodes: large ad hoc 20, ad hoc 7, billing 3; coordinators central-4 3, central-7 3, central-12 2 |
+| full mix, slow machines: 1,500,000 events/s, 500 reports/s | p50 / p99 25 / 328 ms; 0.01% missed |  | 25 / 86 / inf ms | 26% computing, 73% idle, 0% disk wait, 1% stolen | 15% computing, 83% idle, 1% disk wait, 1% stolen | Of the slowest 30 at healthy nodes: large ad hoc 22, ad hoc 7, dashboard 1; coordinators central-10 3, central-25 2, central-22 2 |
+| full mix, killed central: 1,500,000 events/s, 500 reports/s | p50 / p99 21 / 156 ms; 0.02% missed |  | 21 / 54 / inf ms | 22% computing, 78% idle, 0% disk wait, 1% stolen | 15% computing, 83% idle, 1% disk wait, 1% stolen | Of the slowest 30 at healthy nodes: large ad hoc 24, ad hoc 6; coordinators central-32 4, central-26 3, central-13 2 |
+| high ingest: 5,000,000 events/s, 500 reports/s | p50 / p99 26 / 208 ms; 0% missed |  | 26 / 74 / 23,040 ms | 33% computing, 66% idle, 0% disk wait, 1% stolen | 41% computing, 55% idle, 3% disk wait, 1% stolen | Of the slowest 30 at healthy nodes: large ad hoc 22, ad hoc 8; coordinators central-42 3, central-9 2, central-8 2 |
+| most dashboards: 0 events/s, 5,000 reports/s | p50 / p99 148 / inf ms; 9.3% missed |  | 148 / 1,696 / inf ms | 88% computing, 10% idle, 0% disk wait, 2% stolen | 1% computing, 99% idle, 0% disk wait, 0% stolen | Of the slowest 30 at healthy nodes: large dashboard 29, dashboard 1; coordinators central-38 3, central-48 3, central-4 3 |
