@@ -113,3 +113,9 @@ one for each lane, and one for exports. 24 simulator seeds converged with that c
 | A seventh of the CPU time | In the slice, reading leaves and finishing their groups is under half of the CPU time; the rest is messages, planning and results. Larger budgets cut rows slowly: four times the budget leaves 83% of them. |
 | 1.5 GB/s of disk reads | Missed by the model. The 600 cores [modelled](serving-scans.md#cores-in-production) for the largest advertiser's ad hoc queries read 60 billion rows a second. Three quarters of those at 6.7 bytes are 6 GB/s on each of 48 machines. The format would have to read a quarter of the rows, or the cache hold most of them. |
 | 40 bytes per event of derived data | See [Storage](#storage). |
+
+## The released slice
+
+Commit 77449e39, seed 48211, with the command of [docs/serving-format.md](../docs/serving-format.md#the-slice-at-productions-density), on an otherwise idle machine.
+0.3.0 took 3.6 times the CPU time of the mix, and 5.1 times on report threads. Before multi-day tables and the cheaper calls, with another seed, it was 2.8 and 4.0. Tables grew from 48 to 92 bytes per event.
+A seventh would be 20 CPU ms a report, and the mix takes 40, of which 20 are outside the report threads. So even free scans would only just meet the target in a slice this small.
