@@ -115,3 +115,15 @@ Each pair ran alternately, three times, with one new seed for each pair and each
 | Backfill | 22.7, 25.5, 25.3 | 24.9, 26.3, 25.4 |
 
 The live loss is 12 to 40 CPU seconds on the replicas. This run reaches 10M events within its timed window, so the late warm-up is the probable cause. That was not isolated.
+
+## Short runs
+
+`benchmark run` with 300,000 events/s and 50 reports/s for 15 s, on two sites and one shard; medians of three alternating runs against 4f9e22a5.
+
+| History | Live events per CPU second | Mix p99, ms |
+|---|---|---|
+| 6M events, commit 77449e39 | 26,100 to 24,500 | 91 to 98 |
+| 3M events, commit c3abb584 | 31,500 to 28,200 | 61 to 46 |
+
+The central nodes took 15 to 40 more CPU seconds. The suspect is the engine's warm-up at 10M events. The second row was meant to stay below that, but ends at about 10.4M, so it isolates nothing.
+The continuous audit was not timed either.

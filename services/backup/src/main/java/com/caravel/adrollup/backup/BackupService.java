@@ -16,6 +16,7 @@ import com.caravel.adrollup.transport.ObjectStorage;
 import com.caravel.adrollup.transport.Threads;
 import com.caravel.adrollup.transport.Wakeup;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -160,8 +161,9 @@ public final class BackupService implements AutoCloseable {
       }
       error = null;
     } catch (IOException | RuntimeException e) {
+      // A file of a shared directory can also vanish while another replica writes its backup.
       if (requested
-          && e instanceof ConcurrentBackupException
+          && (e instanceof ConcurrentBackupException || e instanceof NoSuchFileException)
           && ++conflictCount <= MAX_CONFLICT_COUNT) {
         environment.threads().sleep(environment.random().nextLong(MAX_CONFLICT_DELAY_MS));
         wakeup.sendSignal();

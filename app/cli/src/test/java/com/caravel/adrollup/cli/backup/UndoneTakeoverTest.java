@@ -56,8 +56,16 @@ class UndoneTakeoverTest {
 
   @BeforeEach
   void startCluster() throws Exception {
+    // A batch must still be unaudited when its site is retired.
     Settings settings =
-        new Settings(Map.of("backup_url", storage.toString(), "store_flush_interval", "200ms"));
+        new Settings(
+            Map.of(
+                "backup_url",
+                storage.toString(),
+                "store_flush_interval",
+                "200ms",
+                "reconcile_audit_interval",
+                "1h"));
     cluster = new EmbeddedCluster(root, List.of("east", "west"), settings);
     BackupRequests.createBackup(cluster.directory, cluster.directory.readTopology().getShard(0));
   }
